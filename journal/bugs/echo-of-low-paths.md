@@ -30,6 +30,6 @@ But such a fault only shows that the station hears some senders later than other
 
 On new seeds, 40 small worlds with an echo over a sector have 1 wrong report for 63, and 30 large ones 1 for 148. They lose 0.2% and 1.2% of their reports.
 166 odd networks from 2000200001, cut to 120 s, have no wrong report before or after, and deliver 76.09% for 76.14%.
-`corridor-half` and `ordinary-day`, seed 901, lose under 0.02 point. [One case stays open](echo-blamed-on-neighbours.md).
+`corridor-half` and `ordinary-day`, seed 901, lose under 0.02 point. [One case needed a ceiling](echo-blamed-on-neighbours.md).
 
 **Test.** `LastingFaults.AnEchoOfLowPathsMovesNoAircraftThatFourStationsHear`.

@@ -60,7 +60,7 @@ TEST(LastingFaults, AnEchoAmongFiveStationsIsNotRuledOutByAnAircraftAtItsEdge) {
 }
 
 TEST(LastingFaults, TwoWrongSurveysDoNotPassForOneFault) {
-  expect_right(300, with_two_wrong_surveys, {146, 171});
+  expect_right(300, with_two_wrong_surveys, {104, 146, 171});
 }
 
 TEST(LastingFaults, ClocksThatAFarFalseAltitudeHasTaughtAreNotUsed) {
@@ -90,7 +90,7 @@ TEST(KnownBug, AnEchoAmongFiveStationsWithNoBeaconCanPassForAnother) {
 }
 
 TEST(KnownBug, TwoWrongSurveysWithNoBeaconCanLeaveNoMisfit) {
-  EXPECT_NONFATAL_FAILURE(expect_right(0, with_two_wrong_surveys, {104}), "wrong");
+  EXPECT_NONFATAL_FAILURE(expect_right(0, with_two_wrong_surveys, {257}), "wrong");
 }
 
 TEST(KnownBug, ThreeEchoesOfABeaconCanAtFirstPassForFewerFaults) {
@@ -108,10 +108,21 @@ TEST(KnownBug, AnEchoOfLowPathsSilencesTheAircraftThatFourStationsHear) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(with.right, without.right * 3 / 4), "with.right");
 }
 
-// journal/bugs/echo-blamed-on-neighbours.md
-TEST(KnownBug, AnEchoOfLowPathsUnderFewAircraftCanBeBlamedOnNeighbours) {
-  const auto world = with_an_echo_of_low_paths<4, 900>;
-  EXPECT_NONFATAL_FAILURE(expect_right(0, world, {59}), "wrong");
+TEST(LastingFaults, AnEchoOfLowPathsUnderFewAircraftIsNotBlamedOnNeighbours) {
+  expect_right(20, with_an_echo_of_low_paths<4, 900>, {59});
+}
+
+Ring::Outcome with_an_echo_under_hills(std::uint64_t seed) {
+  Ring ring(seed, 6, 12, ClockSource::kBeacon);
+  ring.reflect_under_hills(5, 400, 0.05);
+  ring.lower_odd_addresses();
+  ring.hide_odd_addresses(seed % 5);
+  ring.hide_odd_addresses((seed + 1) % 5);
+  return ring.fly(30s);
+}
+
+TEST(LastingFaults, AnEchoUnderAnUnevenSkylineMovesNoAircraft) {
+  expect_right(100, with_an_echo_under_hills, {90});
 }
 
 }  // namespace

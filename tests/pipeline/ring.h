@@ -112,6 +112,17 @@ class Ring {
     });
   }
 
+  // The skyline rises and falls by 70% of that, twice round the horizon.
+  void reflect_under_hills(std::size_t station, double late_ns, double below) {
+    reflect(station, [=, from = grid_.stations.at(station).position,
+                      phase = between(0, 7)](const Geodetic& sender) {
+      const double bearing =
+          std::atan2(sender.lat_deg - from.lat_deg, sender.lon_deg - from.lon_deg);
+      const double skyline = below * (1 + 0.7 * std::sin(2 * bearing + phase));
+      return sender.height_m < skyline * (to_ecef(sender) - to_ecef(from)).norm() ? late_ns : 0;
+    });
+  }
+
   void lower_odd_addresses() {
     for (engine::GridFlight& flight : grid_.flights) {
       flight.position = [high = flight.position, is_odd = flight.address % 2 == 1](double seconds) {

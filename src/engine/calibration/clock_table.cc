@@ -12,6 +12,17 @@ std::string_view name(NoArrival reason) {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
+Echo ClockTable::with_reflectors_of(StationIndex station, const Ecef& position, Echo faint) const {
+  const auto own = reflectors_.find(station);
+  if (own == reflectors_.end()) {
+    return faint;
+  }
+  const Site& site = (*sites_)[station];
+  const Eigen::Vector3d away_m = position - site.position_ecef_m;
+  return with_reflectors(faint, own->second, bearing_of(site.east_north * away_m.cast<float>()),
+                         level_of(away_m.normalized(), site.position_ecef_m));
+}
+
 TimeSource ClockTable::source_of(std::span<const StationId> stations) const {
   TimeSource source = TimeSource::kBeacon;
   for (const StationId id : stations) {

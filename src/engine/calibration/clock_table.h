@@ -11,6 +11,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/flat_map.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -131,15 +132,18 @@ struct alignas(kCacheLineBytes) StationClock {
 
 class ClockTable {
  public:
+  using Reflectors = boost::container::flat_map<StationIndex, std::vector<Reflector>>;
+
   // `clocks` is by StationIndex, and so are the other lists unless they are empty.
   ClockTable(std::shared_ptr<const Sites> sites, std::vector<StationClock> clocks,
              const NoiseBySignal& noise = {}, std::vector<Echoes> echoes = {},
-             std::vector<Duration> mode_ac_late = {})
+             std::vector<Duration> mode_ac_late = {}, Reflectors reflectors = {})
       : sites_(std::move(sites)),
         clocks_(std::move(clocks)),
         noise_(noise),
         echoes_(std::move(echoes)),
-        mode_ac_late_(std::move(mode_ac_late)) {}
+        mode_ac_late_(std::move(mode_ac_late)),
+        reflectors_(std::move(reflectors)) {}
 
   [[nodiscard]] const Sites& sites() const { return *sites_; }
 
@@ -176,7 +180,9 @@ class ClockTable {
   // Standing multipath for an aircraft in the direction of `position`, which an Arrival cannot
   // know of. Take `late_ns` off its time, and add the square of `sigma_ns` to its lasting variance.
   [[nodiscard]] Echo echo_towards(StationIndex station, const Ecef& position) const {
-    return echoes_.empty() ? Echo{} : echoes_[station][sector_towards(station, position)];
+    const Echo faint =
+        echoes_.empty() ? Echo{} : echoes_[station][sector_towards(station, position)];
+    return reflectors_.empty() ? faint : with_reflectors_of(station, position, faint);
   }
   void prefetch_echoes(StationIndex station) const {
     if (!echoes_.empty()) {
@@ -216,11 +222,15 @@ class ClockTable {
   [[nodiscard]] IslandId island_of(StationIndex station) const { return clocks_[station].island; }
 
  private:
+  [[nodiscard]] Echo with_reflectors_of(StationIndex station, const Ecef& position,
+                                        Echo faint) const;
+
   std::shared_ptr<const Sites> sites_;
   std::vector<StationClock> clocks_;
   NoiseBySignal noise_;
   std::vector<Echoes> echoes_;
   std::vector<Duration> mode_ac_late_;
+  Reflectors reflectors_;
 };
 
 }  // namespace wam::engine

@@ -243,7 +243,7 @@ double Adjustment::add_faults(const Place& site, int row, Block& block) const {
     }
     late_m += adopted.fault.dimensions() == 1 ? slope.x() * adopted.value_m.x() : 0;
     if (adopted.fault.kind == FaultKind::kSectorEcho && !is_a_strong_echo(adopted) &&
-        !slope.isZero()) {
+        !slope.isZero() && !block.sights[row].beacon) {
       block.echoes_m[row] += adopted.value_m.x();
     }
   }
@@ -280,7 +280,7 @@ double Adjustment::add_air(const Place& station, double range_m, double height_m
                             (evidence_->stations[hearing.index].usual_centi_dbfs -
                              static_cast<float>(hearing.signal_centi_dbfs)) *
                                 1e-3,
-                            evidence_->stations[hearing.index].site});
+                            evidence_->stations[hearing.index].site, hearing.level});
     block.stations[row] = hearing.index;
     block.residuals_m[row] = hearing.late_m - station.bias_m - add_faults(station, row, block);
     block.residuals_m[row] -= add_air(station, range_m, vertical.height_m, block.per_air_m[row]);
@@ -311,31 +311,6 @@ double Adjustment::add_air(const Place& station, double range_m, double height_m
       std::min<double>(reply.alike, kMostForOneAltimeter) * square(kAltimeterSigmaM) +
       (is_false != nullptr ? square(is_false->prior().sigma_m) : 0);
   block.eliminate(reply.hearings);
-  for (int row = 0; row < heard; ++row) {
-    allow_for_an_exception(reply, row, block);
-  }
-}
-
-// Bearing is not all: an aircraft may be high enough to clear what hides the others. Its replies
-// must then not be blamed on another site. They share the odds against that.
-void Adjustment::allow_for_an_exception(const StoredReply& reply, int row, Block& block) const {
-  constexpr double kLeastGain = 2;
-  constexpr double kLogOddsOfOneAircraft = -4;
-  for (const std::size_t i : stations_[reply.hearings[row].index].faults) {
-    const AdoptedFault& echo = story_.faults[i];
-    // A delay has none, or it could stand in for any fault while the search begins.
-    if (!may_be_a_reflection(echo) || echo.fault.kind == FaultKind::kDelay) {
-      continue;
-    }
-    const double sign = slope_of(echo.fault, block.sights[row]).isZero() ? 1 : -1;
-    if (block.gain_if_moved(row, -sign * echo.value_m.x()) > kLeastGain) {
-      block.terms.push_back({row, fault_columns_[i], sign});
-      block.residuals_m[row] -= sign * echo.value_m.x();
-      block.eliminate(reply.hearings);
-      block.log_scale += kLogOddsOfOneAircraft / std::max<double>(reply.alike, 1);
-      return;
-    }
-  }
 }
 
 void Adjustment::linearise(const PathError& path, Block& block) const {
@@ -346,8 +321,9 @@ void Adjustment::linearise(const PathError& path, Block& block) const {
   const SurveyedSite& from = evidence_->beacons[cell];
   const SurveyedSite& to = evidence_->stations[index];
   const double range_m = std::max((beacon.position - station.position).norm(), 1.0);
-  block.sights = {{path.station, path.beacon, (beacon.position - station.position) / range_m, 0,
-                   path.kind, (to.usual_centi_dbfs - path.signal_centi_dbfs) / 1e3, to.site}};
+  block.sights = {{path.station, path.beacon, (beacon.position - station.position) / range_m,
+                   path.bearing, path.kind, (to.usual_centi_dbfs - path.signal_centi_dbfs) / 1e3,
+                   to.site, path.level}};
   block.timed = 1;
   block.weather_column = weather_column();
   block.stations[0] = static_cast<std::uint16_t>(index);

@@ -66,7 +66,6 @@ class Adjustment {
   [[nodiscard]] double add_air(const Place& station, double range_m, double height_m,
                                Two& per_air_m) const;
   void linearise(const StoredReply& reply, const Ecef& place, Block& block) const;
-  void allow_for_an_exception(const StoredReply& reply, int row, Block& block) const;
   void linearise(const PathError& path, Block& block) const;
   void follow(std::size_t reply);
   [[nodiscard]] double add_priors(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient) const;

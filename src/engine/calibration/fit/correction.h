@@ -4,6 +4,7 @@
 #include <Eigen/Core>
 #include <optional>
 #include <tuple>
+#include <vector>
 
 #include "engine/calibration/echo.h"
 #include "geo/time.h"
@@ -24,6 +25,7 @@ struct Correction {
   float bias_ns2 = kFirstBiasNs2;  // Against its neighbours.
   std::optional<float> noise_ns2;  // Empty until aircraft have been heard.
   Echoes echoes{};
+  std::vector<Reflector> reflectors;
   std::optional<Shift> shift;  // Its arrivals are solved from there.
   bool is_tested = false;      // Enough replies have been compared with it.
   bool is_excluded = false;    // It has a fault that cannot be taken out.
@@ -33,7 +35,8 @@ struct Correction {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.as_of, self.bias_ns, self.bias_ns2, self.noise_ns2, self.echoes,
-                    self.shift, self.is_tested, self.is_excluded, self.is_faulty, self.misfits);
+                    self.reflectors, self.shift, self.is_tested, self.is_excluded, self.is_faulty,
+                    self.misfits);
   }
 };
 

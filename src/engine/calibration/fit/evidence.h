@@ -32,6 +32,7 @@ struct StoredHearing {
 
   // Set by Evidence, and not saved.
   std::uint8_t bearing = 0;
+  std::uint8_t level = 0;
   std::uint16_t index = 0;  // In Evidence::stations.
   std::uint16_t alike = 0;  // Of that station, sector and band of age. They share an error.
 
@@ -85,6 +86,9 @@ struct PathError {
   SignalKind kind = SignalKind::kShort;
   float signal_centi_dbfs = 0;
   bool drifts = false;  // Its latest readings are leaving that mean.
+  // Of the beacon, from the station. Set by Evidence.
+  std::uint8_t bearing = 0;
+  std::uint8_t level = 0;
 };
 
 struct Evidence {

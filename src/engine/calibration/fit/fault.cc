@@ -1,5 +1,6 @@
 #include "engine/calibration/fit/fault.h"
 
+#include <algorithm>
 #include <array>
 
 namespace wam::engine {
@@ -40,8 +41,10 @@ constexpr std::array<FaultSize, 3> kAltitude{{{3e-3, 0, 250}, {3e-3, 0, 1000}, {
 
 double scalar_slope(const Fault& fault, const Sight& sight) {
   switch (fault.kind) {
-    case FaultKind::kSectorEcho:
-      return !sight.beacon && Arc::of(fault.detail).covers(sight.bearing) ? 1 : 0;
+    case FaultKind::kSectorEcho: {
+      const Arc arc = Arc::of(fault.detail);
+      return (!sight.beacon || arc.takes_beacons) && arc.covers(sight.bearing, sight.level) ? 1 : 0;
+    }
     case FaultKind::kFrameOffset:
       return !sight.kind || sight.kind == static_cast<SignalKind>(fault.detail) ? 1 : 0;
     case FaultKind::kLevelSlope:
@@ -90,6 +93,19 @@ std::span<const FaultSize> sizes_of(FaultKind kind) {
     default:
       return kStamping;
   }
+}
+
+// Wide ones are rare, or one that delays all of a station's aircraft would be as likely as a cable
+// that does. But low paths may be hidden over any width, and all round in a valley.
+double log_share_of(const Arc& arc) {
+  constexpr double kUsualWidth = 2 * kBearingsInASector;
+  constexpr double kLogShareOfLow = -0.5;
+  constexpr double kLeastIfLow = -2;
+  const double by_width = std::min(1 - static_cast<double>(arc.width) / kUsualWidth, 0.0);
+  if (!arc.is_low()) {
+    return by_width;
+  }
+  return kLogShareOfLow + (arc.width == kBearingCount ? 0 : std::max(by_width, kLeastIfLow));
 }
 
 }  // namespace wam::engine

@@ -26,7 +26,7 @@ enum class FaultKind : std::uint8_t {
   kBeaconPlace,
   kPathEcho,        // The beacon `detail` reaches the station late.
   kDelay,           // The station stamps aircraft and beacons differently, by a constant.
-  kSectorEcho,      // Aircraft reach it late from the Arc of `detail`, or beacons from elsewhere.
+  kSectorEcho,      // Paths in the Arc of `detail` reach it late, or else those elsewhere.
   kFrameOffset,     // It stamps the SignalKind `detail` early or late.
   kLevelSlope,      // Its stamps depend on the signal's level. The size is for 10 dB.
   kAltitudeOffset,  // An aircraft's altitude is off by a constant.
@@ -34,24 +34,8 @@ enum class FaultKind : std::uint8_t {
   kAltitude,        // An aircraft's altitude is false in any other way.
 };
 
-// The bearings from a station that a reflector covers.
-struct Arc {
-  std::size_t first = 0;
-  std::size_t width = 0;
-
-  [[nodiscard]] static constexpr Arc of(std::uint32_t detail) {
-    return {detail % kBearingCount, detail / kBearingCount};
-  }
-  [[nodiscard]] constexpr std::uint32_t detail() const {
-    return static_cast<std::uint32_t>(first % kBearingCount + width * kBearingCount);
-  }
-  [[nodiscard]] constexpr bool covers(std::size_t bearing) const {
-    return (bearing + kBearingCount - first) % kBearingCount < width;
-  }
-};
-
-// An echo is looked for over each two sectors, and then each four. Its edges are fitted once it is
-// adopted.
+// An echo is looked for over each two sectors, and then each four, and wherever else replies point
+// to one (reflector_search.h). Its edges and its ceiling are fitted once it is adopted.
 constexpr std::uint32_t kEchoDirections = 2 * kSectorCount;
 [[nodiscard]] constexpr Arc arc_towards(std::uint32_t direction) {
   return {direction % kSectorCount * kBearingsInASector,
@@ -97,6 +81,7 @@ struct Sight {
   std::optional<SignalKind> kind;  // Empty for any Mode S frame.
   double weakness = 0;             // Below the station's usual level, in tens of decibels.
   StationId site = 0;              // As in Sites::shared_site().
+  std::size_t level = 0;
 
   [[nodiscard]] std::size_t sector() const { return bearing / kBearingsInASector; }
 };
@@ -119,5 +104,7 @@ struct FaultSize {
 };
 
 [[nodiscard]] std::span<const FaultSize> sizes_of(FaultKind kind);
+// Of late echoes, against one over two sectors.
+[[nodiscard]] double log_share_of(const Arc& arc);
 
 }  // namespace wam::engine

@@ -178,8 +178,11 @@ FirstLook first_look(const StoredReply& reply, const Records& records, const Sit
   for (std::size_t i = 0; i < timings.size(); ++i) {
     const auto [row, index] = sources[i];
     const Eigen::Vector3d away_m = fix.position_ecef_m - sites[index].position_ecef_m;
-    const Echo echo = records.stations[index].correction.echoes.at(
-        sector_of(sites[index].east_north * away_m.cast<float>()));
+    const Correction& correction = records.stations[index].correction;
+    const std::size_t bearing = bearing_of(sites[index].east_north * away_m.cast<float>());
+    const Echo echo =
+        with_reflectors(correction.echoes.at(bearing / kBearingsInASector), correction.reflectors,
+                        bearing, level_of(away_m.normalized(), sites[index].position_ecef_m));
     const double late_ns =
         timings[i].time_ns - fix.sent_ns - echo.late_ns -
         flight_time_ns(away_m.norm(), fix.height.value_m, sites[index].height_m, air);

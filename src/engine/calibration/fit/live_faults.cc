@@ -205,23 +205,25 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
   doubts.add(std::move(live), {moved.data(), moved.size()}, {effects.data(), effects.size()});
 }
 
-// Whether it may delay a fix in spite of the story. Nobody knows where a reflector ends, and a new
-// one passes for any fault of its station. Only its own region can leave a station of the rim out
-// for its stamps.
-bool may_be_at_large(const Fault& fault, const Adjustment& adjustment) {
+// Whether it may delay a fix on any path, in spite of the story. A new reflector passes for any
+// fault of its station. Only its own region can leave a station of the rim out for its stamps.
+bool may_be_at_large(const AdoptedFault& adopted, const Adjustment& adjustment) {
+  const Fault& fault = adopted.fault;
   const bool is_of_stamps = fault.kind == FaultKind::kFrameOffset ||
                             fault.kind == FaultKind::kLevelSlope ||
                             fault.kind == FaultKind::kScatter;
-  return fault.kind == FaultKind::kSectorEcho ||
-         (fault.is_of_a_station() && adjustment.story().has_changed(fault.subject)) ||
-         (is_of_stamps && !adjustment.evidence().site_of(fault)->own);
+  // For what is taken for a reflection, replies can tell which paths are sound.
+  return !may_be_a_reflection(adopted) &&
+         (fault.kind == FaultKind::kSectorEcho ||
+          (fault.is_of_a_station() && adjustment.story().has_changed(fault.subject)) ||
+          (is_of_stamps && !adjustment.evidence().site_of(fault)->own));
 }
 
 void add_faults_at_large(const Adjustment& adjustment, RegionDoubts& doubts) {
   for (const AdoptedFault& adopted : adjustment.story().faults) {
     const Fault& fault = adopted.fault;
     const double size_m = fault.is_random() ? adopted.prior().sigma_m : adopted.value_m.norm();
-    if (size_m > kUntestedM && may_be_at_large(fault, adjustment)) {
+    if (size_m > kUntestedM && may_be_at_large(adopted, adjustment)) {
       RegionDoubts::Size echo{kChanceAtLarge, true, Eigen::Vector3f::Zero(),
                               Eigen::Matrix3f::Zero()};
       echo.spread_m(0, 0) = static_cast<float>(size_m);

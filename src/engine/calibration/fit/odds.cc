@@ -35,11 +35,12 @@ Odds::Odds(const Fault& fault, const Evidence& evidence, const Story& story)
     axes_ = east_north_up(site.position).transpose();
     height_m_ = site.height_m;
   }
-  // Else one that delays all of a station's aircraft would be as likely as a cable that does.
   if (fault.kind == FaultKind::kSectorEcho) {
-    constexpr double kUsualWidth = 2 * kBearingsInASector;
-    const auto width = static_cast<double>(Arc::of(fault.detail).width);
-    log_share_so_wide_ = std::min(1 - width / kUsualWidth, 0.0);
+    // An early echo stands for a late one that has the beacons, so no other arc needs one.
+    constexpr double kLogNever = -100;
+    const Arc arc = Arc::of(fault.detail);
+    log_share_if_late_ = log_share_of(arc);
+    log_share_if_early_ = arc.is_plain() ? 0 : kLogNever;
   }
 }
 

@@ -40,7 +40,7 @@ class Odds {
   // No change at a site puts its survey into feet.
   [[nodiscard]] double log_chance(std::size_t size) const {
     return log_chances_[size] + (sizes_[size].in_feet ? 0 : log_suspicion_) +
-           (sizes_[size].mean_m > 0 ? log_share_so_wide_ : 0);
+           (sizes_[size].mean_m > 0 ? log_share_if_late_ : log_share_if_early_);
   }
   [[nodiscard]] double log_suspicion() const { return log_suspicion_; }
   [[nodiscard]] FaultPrior prior(std::size_t size) const;
@@ -57,7 +57,8 @@ class Odds {
   std::span<const FaultSize> sizes_;
   std::span<const double> log_chances_;
   double log_suspicion_ = 0;
-  double log_share_so_wide_ = 0;                        // Of reflectors.
+  double log_share_if_late_ = 0;  // These two are of reflectors.
+  double log_share_if_early_ = 0;
   Eigen::Matrix3d axes_ = Eigen::Matrix3d::Identity();  // From those to the value's.
   double height_m_ = 0;
 };

@@ -1,14 +1,17 @@
-// Where an adopted echo begins and ends. A reflector keeps to no sector, and an edge that is out of
+// Where an adopted echo begins and ends, in bearing and in elevation. An edge that is out of
 // place leaves gross errors, which the fit would blame on other sites.
 #pragma once
 
-#include <array>
 #include <optional>
+#include <vector>
 
 #include "engine/calibration/fit/adjustment.h"
 #include "engine/calibration/fit/tested_paths.h"
 
 namespace wam::engine {
+
+// Single replies can tell whether they had such an echo.
+constexpr double kStrongEchoM = 50;
 
 // A fainter one is left to the map of echoes.
 [[nodiscard]] bool is_a_strong_echo(const AdoptedFault& adopted);
@@ -22,13 +25,7 @@ namespace wam::engine {
 // Its story with the edges of each strong echo where the replies put them. Empty if none has moved.
 [[nodiscard]] std::optional<Story> with_better_edges(const Adjustment& adjustment);
 
-// What the strong echoes do to the arrivals from one sector.
-struct StrongEcho {
-  double late_m = 0;
-  double variance_m2 = 0;  // If it may have an edge, or has had an exception.
-};
-// By station.
-[[nodiscard]] std::vector<std::array<StrongEcho, kSectorCount>> strong_echoes(
-    const Adjustment& adjustment);
+// The strong echoes, by station.
+[[nodiscard]] std::vector<std::vector<Reflector>> reflectors_of(const Adjustment& adjustment);
 
 }  // namespace wam::engine

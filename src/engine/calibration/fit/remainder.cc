@@ -148,9 +148,21 @@ double left_of_adopted_m(const Story& story, const SurveyedSite& station, std::s
   return adopted_m > 0 ? std::max(adopted_m - taken_m, 0.0) : 0;
 }
 
+// Of the strong ones that have no ceiling. A low one says nothing of other sectors' roughness.
+double strong_m(const Story& story, const SurveyedSite& station, std::size_t sector) {
+  double late_m = 0;
+  for (const AdoptedFault& each : story.faults) {
+    if (is_a_strong_echo(each) && each.fault.strikes(station.id, station.site) &&
+        Arc::of(each.fault.detail)
+            .covers(sector * kBearingsInASector + kBearingsInASector / 2, kLevelCount - 1)) {
+      late_m += each.value_m.x();
+    }
+  }
+  return late_m;
+}
+
 void map_echoes(const Adjustment& adjustment, const std::vector<Sectors>& samples, Story& story) {
   const Evidence& evidence = adjustment.evidence();
-  const auto strong = strong_echoes(adjustment);
   std::vector<std::array<SectorDelay, kSectorCount>> all;
   std::vector<double> by_station_m2(samples.size());
   double sampled = 0;
@@ -159,7 +171,7 @@ void map_echoes(const Adjustment& adjustment, const std::vector<Sectors>& sample
     for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
       if (!samples[station].at(sector).empty()) {
         by_station_m2[station] += square(delays.at(sector).chance * delays.at(sector).late_m +
-                                         strong[station].at(sector).late_m);
+                                         strong_m(story, evidence.stations[station], sector));
         ++sampled;
       }
     }

@@ -48,11 +48,13 @@ struct KnownWeather {
 struct Suspicion {
   WallTime until;
   bool is_chief = false;  // It explained that change about as well as any.
+  bool is_known = false;  // It is a reflector that was proved once. Hills do not move.
 };
 
 struct Story {
   static constexpr int kWeatherTerms = KnownWeather::kTerms;
   static constexpr Duration kSuspectedFor = 24h;
+  static constexpr Duration kKnownFor = 24h * 365;
   static constexpr Duration kStirsFor = 3min;
 
   std::vector<AdoptedFault> faults;
@@ -77,7 +79,11 @@ struct Story {
   [[nodiscard]] double log_suspicion(const Fault& fault) const;
   // Whether it may be changing, or was the chief suspect of a change.
   [[nodiscard]] bool has_changed(StationId station) const;
-  void suspect(const Fault& fault, WallTime now) { suspects[fault].until = now + kSuspectedFor; }
+  void suspect(const Fault& fault, WallTime now) {
+    suspects[fault].until = std::max(suspects[fault].until, now + kSuspectedFor);
+  }
+  // In place of any of its site that it overlaps.
+  void know(const Fault& reflector, WallTime now);
   void stir(const Fault& fault, WallTime now) { stirring[fault] = now + kStirsFor; }
   void drop(const Fault& fault) {
     std::erase_if(faults, [&](const AdoptedFault& each) { return each.fault == fault; });

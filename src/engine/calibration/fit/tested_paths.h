@@ -2,29 +2,25 @@
 // some senders later than others may hear any other path either way.
 #pragma once
 
-#include <Eigen/Core>
 #include <array>
 #include <cstddef>
+#include <cstdint>
 
 #include "engine/calibration/echo.h"
-#include "geo/geodesy.h"
 
 namespace wam::engine {
 
-// The sine of the elevation of the unit vector `towards`, from a level that is good to 0.2 degrees.
-[[nodiscard]] inline float rise_of(const Eigen::Vector3d& towards, const Ecef& station) {
-  return static_cast<float>(towards.dot(station.normalized()));
-}
-
 struct TestedPaths {
-  struct Rises {
-    float lowest = 1;
-    float highest = -1;
+  // It is heard by an echo under the first, and directly from the second up.
+  struct Levels {
+    std::uint8_t reflected_under = 0;
+    std::uint8_t direct_from = kLevelCount;
   };
-  std::array<Rises, kBearingCount> by_bearing;
+  std::array<Levels, kBearingCount> by_bearing;
 
-  [[nodiscard]] bool has(std::size_t bearing, float rise) const {
-    return by_bearing.at(bearing).lowest <= rise && rise <= by_bearing.at(bearing).highest;
+  [[nodiscard]] bool has(std::size_t bearing, std::size_t level) const {
+    const Levels& own = by_bearing.at(bearing);
+    return level < own.reflected_under || level >= own.direct_from;
   }
 };
 
