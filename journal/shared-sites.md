@@ -23,8 +23,23 @@ Two that disagree by more than their distance and four deviations both go to the
 
 | | before | after |
 |---|---|---|
-| Delivered | 86.3% | 85.8% |
-| With a height | 36.3% | 33.0% |
-| Wrong reports | 0 | 1 |
+| Delivered | 86.2% | 85.5% |
+| With a height | 36.2% | 32.5% |
+| Wrong reports | 1 | 1 |
 
 The old figures were bought by counting a site's lasting errors as independent, and partly by averaging its noise, which is a real loss.
+
+## Clocks that aircraft time, and Mode A/C
+
+Every receiver's clock must be timed, so the regions of clocks keep all of a site's stamps. Their suspects are sites instead, and spare measurements are counted by site before a station is acquitted.
+Twelve worlds of five `gnss` sites had no wrong report with one receiver a site, or with three:
+
+| right reports | one receiver | three |
+|---|---|---|
+| A survey 290 m off, 12 aircraft | 2,209 | 4,288 |
+| The same, 5 aircraft | 123 | 383 |
+| An echo of 600 ns, 12 aircraft | 2,951 | 2,344 |
+
+A Mode A/C plot takes the earliest reception of each site, so four sites no longer pass for eight stations that test each other.
+
+**Not done.** Receptions that a track gathers for itself in a crowd, and the tests of Mode A/C stamps, still count receivers. The gate does weigh their site's faults together.

@@ -37,6 +37,13 @@ TEST(SharedSites, AWrongSurveyOfThreeReceiversCostsNoMoreThanOfOne) {
   expect_right(alone * 97 / 100, with_a_wrong_survey<ClockSource::kBeacon, 3>, seeds);
 }
 
+TEST(SharedSites, NorDoesItWhereAircraftTimeTheClocks) {
+  const std::initializer_list<std::uint64_t> seeds{1, 2, 3, 4, 5};
+  const int alone = right_in(with_a_wrong_survey<ClockSource::kGnss, 1>, seeds);
+  ASSERT_GT(alone, 1000);
+  expect_right(alone * 9 / 10, with_a_wrong_survey<ClockSource::kGnss, 3>, seeds);
+}
+
 TEST(SharedSites, EveryReceiverOfAMisplacedSiteIsNamed) {
   Ring ring(1, 7, 30, ClockSource::kBeacon, 3);
   ring.misplace(2, 600);

@@ -71,7 +71,7 @@ void ClockBelief::loosen(std::size_t member, const JointFilter::Spread& by) {
 }
 
 void ClockBelief::move(std::size_t member, const Eigen::Vector3d& by_m) {
-  if (!faults.move(members[member].id, by_m)) {
+  if (const ClockMember& own = members[member]; own.site != own.id || !faults.move(own.id, by_m)) {
     loosen(member, {square(by_m.norm() / kLightMetresPerNs)});
   }
 }

@@ -32,7 +32,7 @@ struct ClockBelief {
 
   // Where the replies are tried against it.
   [[nodiscard]] Ecef place_of(const ClockMember& member) const {
-    return member.position + faults.allowed_m({FaultKind::kStationPlace, member.id});
+    return member.position + faults.allowed_m({FaultKind::kStationPlace, member.site});
   }
 
   // It is about to be used from another place.

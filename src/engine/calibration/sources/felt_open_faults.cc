@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <bitset>
 #include <boost/container/small_vector.hpp>
 
 #include "engine/wide.h"
@@ -19,9 +20,9 @@ constexpr float kMisleadingM = 20;
 
 // What a metre of one fault does to a fix.
 struct Slopes {
-  // Arrivals are late by way of the clocks, and one perhaps by the fault itself.
+  // Arrivals are late by way of the clocks, and those of one site perhaps by the fault itself.
   boost::container::static_vector<RowVector3f, kMostArrivals> learned;
-  std::size_t direct_row = 0;
+  std::bitset<kMostArrivals> is_direct;
   RowVector3f direct = RowVector3f::Zero();
   RowVector3f map = RowVector3f::Zero();
 
@@ -34,7 +35,7 @@ struct Slopes {
     float count = 0;
     for (const auto& [sight, effects] : fix.rows) {
       if (sight.station == open.fault.subject && open.fault.is_of_a_station()) {
-        direct_row = learned.size();
+        is_direct.set(learned.size());
         direct = slope_of(open.fault, sight).cast<float>();
       }
       sum += learned.emplace_back(effects != nullptr ? OpenFaults::slopes_in(effects, open)
@@ -48,7 +49,7 @@ struct Slopes {
   }
 
   [[nodiscard]] RowVector3f in_all(std::size_t row) const {
-    return row == direct_row ? learned[row] + direct : learned[row];
+    return is_direct[row] ? learned[row] + direct : learned[row];
   }
 };
 
@@ -62,9 +63,8 @@ Lateness lateness_if_sound(const FeltOpenFaults& fix) {
     const Slopes slopes(fix, fix.all.faults[place]);
     for (auto& [row, late_m] : lateness.rows) {
       late_m[3] -= slopes.learned[row].cast<double>().dot(allowance.allowed_m);
+      late_m[3] -= slopes.is_direct[row] ? slopes.direct.cast<double>().dot(allowance.moved_m) : 0;
     }
-    lateness.rows[slopes.direct_row].late_m[3] -=
-        slopes.direct.cast<double>().dot(allowance.moved_m);
     lateness.map_m[3] -= slopes.map.cast<double>().dot(allowance.allowed_m);
   }
   return lateness;

@@ -48,6 +48,7 @@ struct ClockMember {
 
   StationId id = 0;
   Ecef position = Ecef::Zero();  // Where it is used from.
+  StationId site = 0;            // The first station at its site, whose lasting faults it shares.
   std::optional<RegionMap> map;  // Empty until the clock is found.
   bool is_held = false;          // Its rate is taken from GNSS, and not left to the replies.
   bool is_acquitted = false;     // Many aircraft have timed it at once since it was last upset.
@@ -110,7 +111,7 @@ struct ClockMember {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.id, self.position, self.map, self.is_held, self.is_acquitted,
+    return std::tie(self.id, self.position, self.site, self.map, self.is_held, self.is_acquitted,
                     self.is_anchored, self.noise_ns2, self.noise_count, self.step, self.piece,
                     self.offset_ns2, self.rate_ns2_per_s2, self.sampled_at, self.sought_at,
                     self.suspected_at, self.borne_out_at, self.upset_at, self.upset_since,

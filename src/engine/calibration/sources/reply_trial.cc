@@ -128,6 +128,14 @@ std::variant<Fix, NoTrial> place(std::span<const Stamp> stamps, double height_m,
 
 }  // namespace
 
+int Trial::spare_sites() const {
+  int spare = plain.spare();
+  for (auto sight = sights.begin(); sight != sights.end(); ++sight) {
+    spare -= std::ranges::find(sights, sight->station, &Sight::station) != sight ? 1 : 0;
+  }
+  return spare;
+}
+
 std::variant<Trial, NoTrial> try_reply(std::span<const Stamp> stamps, double altitude_m,
                                        const ClockBelief& belief, const ClockTable& table,
                                        Air air) {
@@ -165,7 +173,7 @@ std::variant<Trial, NoTrial> try_reply(std::span<const Stamp> stamps, double alt
         member.noise_ns2 + square(echo.sigma_ns) + square(place_m2 / range_m / kLightMetresPerNs);
     equations.own.row(row) << 1, away_m.transpose() / (range_m * kLightMetresPerNs);
     trial.sights.push_back(
-        {member.id, std::nullopt, away_m / range_m,
+        {member.site, std::nullopt, away_m / range_m,
          bearing_of(table.sites()[member.index].east_north * away_m.cast<float>())});
   }
   trial.sights.emplace_back();

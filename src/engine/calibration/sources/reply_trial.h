@@ -15,11 +15,14 @@ namespace wam::engine {
 // A row for each stamp, and then one for the altitude.
 struct Trial {
   Equations equations;
-  boost::container::static_vector<Sight, kMostRows> sights;
+  boost::container::static_vector<Sight, kMostRows> sights;  // Of sites, not of stations.
   Innovation innovation;  // Without the wild rows, and with less weight on those that misfit.
   Innovation plain;       // Only without the wild ones.
   std::bitset<kMostRows> wild;
   std::bitset<kMostRows> jolted;  // Those, and the fewest others without which the rest is noise.
+
+  // Receivers at one site test each other's clocks, and nothing else.
+  [[nodiscard]] int spare_sites() const;
 };
 
 enum class NoTrial : std::uint8_t {

@@ -176,7 +176,12 @@ Members Burst::choose_members(std::span<const std::uint32_t> gathered, std::uint
   Members members;
   boost::container::static_vector<float, kMostHearings> worths;
   for (const std::uint32_t place : gathered) {
-    if (island_of(place) != island) {
+    const auto is_its_mate = [&](std::uint32_t member) {
+      return sites_[stations_[member]].place == sites_[stations_[place]].place;
+    };
+    // Receivers at one site would bear each other out, whichever reply they had heard.
+    if (island_of(place) != island || (context_->sites().shared_site(stations_[place]) != 0 &&
+                                       std::ranges::any_of(members, is_its_mate))) {
       continue;
     }
     const float worth = worth_of(station_spacing_m(place),
