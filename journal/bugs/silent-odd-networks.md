@@ -12,7 +12,7 @@ Each draw is now a test of its own, and none passes on empty output.
 
 | draws | 0.6.0 delivers | test |
 |---|---|---|
-| 2000021, 10000104, 11000642, 11002810, 11003552, 13042763, 900003124, 900010073, 900012165, 900016007, 900800897 | 21 to 52% | The one that it had, with a floor two points under that share. 11000642 has 32% or 48% by chance, in 0.6.0 too, so its floor is 30%. |
+| 2000021, 10000104, 11000642, 11002810, 11003552, 13042763, 900003124, 900010073, 900012165, 900016007, 900800897 | 21 to 52% | The one that it had, with a floor two points under that share. 11000642 has 32% or 48% by chance, in 0.6.0 too, so its floor is 30%. 900800897 has 32%, since [reflectors](../reflectors.md) cost it four points. |
 | 934, 2000014, 9200128, 9202511, 900016221 | nothing | A `KnownBug` of silence, which allows no wrong report. |
 | 11004900 | 0.7% | The same. `ABeaconThatCreepsUnderASlowAircraftSpoilsNoReports` has gone. |
 | [18200037](mode-ac-drops-dissent.md), 18200106, 18200114, 18200145, 18200210, 18200274, with `--focus mode-ac` | nothing | The same. Both tests that claimed to mend a misplaced beacon under Mode A/C have gone. |

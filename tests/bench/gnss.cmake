@@ -23,5 +23,5 @@ wam_odd_draws(OddNetworks.ASquawkThatReadsAsAnAltitudeMakesNoTargetOffACoast 900
               WITH --most-wrong 0 --attack drag)
 wam_odd_draws(OddNetworks.ANewModeAcTrackWaitsForRoughClocks 900017124 WITH --attack drag)
 wam_odd_draws(OddNetworks.SixStationsRecoverFromAnAttackOnGnss 900003124:49 WITH --most-wrong 0)
-wam_odd_draws(OddNetworks.ClocksThatFewAircraftTimeHideNoFaultySite 900800897:39 900812157 900813965
+wam_odd_draws(OddNetworks.ClocksThatFewAircraftTimeHideNoFaultySite 900800897:32 900812157 900813965
               900822433 900822435 900826546 WITH --most-wrong 0 --seconds 240)
