@@ -196,7 +196,8 @@ def score(options: argparse.Namespace) -> None:
 def check(options: argparse.Namespace) -> None:
     """Of the last centre. Replay fails if its reports differ from those that were published."""
     kit = Kit(options.kit)
-    wam, cluster = kit.wam, f"--cluster={kit.bundle('archivist', options.data / 'check')}"
+    bundle = kit.bundle("archivist", options.data / "check")
+    wam, cluster = kit.wam, f"--cluster={bundle / 'cluster.toml'}"
     export = subprocess.Popen([wam, "export", "--unsorted", cluster], stdout=subprocess.PIPE)
     rows = int(subprocess.check_output(["wc", "-l"], stdin=export.stdout)) - 1
     print(f"{rows} receptions exported", flush=True)
