@@ -138,10 +138,19 @@ TEST(StoredRecording, Format5ExportsWholeAndGivesItsReports) {
               ElementsAre(246U, 18396630776796726136U, 3795706386U, 21662U));
 }
 
+// These sums are of what 0.6.0 itself exports and publishes from the folder.
+TEST(StoredRecording, Format6ExportsWholeAndGivesItsReports) {
+  History history = stored("format-6");
+  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 13979017929886053094U,
+                                                   13979019044759065877U, 21241614U, 43554170U));
+  EXPECT_THAT(sums_of_reports(history),
+              ElementsAre(245U, 16614923225852757768U, 3779875446U, 21814U));
+}
+
 // If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
 // folder.
 TEST(StoredRecording, TheNewestReplaysToItsStoredReports) {
-  History history = stored("format-6");
+  History history = stored("format-7");
   std::vector<engine::Report> stored_reports;
   std::vector<engine::Report> replayed;
   const auto into = [](std::vector<engine::Report>& all) {
