@@ -7,6 +7,12 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## The engine
 
+- [The site as the unit of faults](shared-sites.md)
+- [Which stations to use, when many hear](choice-of-stations.md)
+- [Reports from thin, chance hearing](thin-hearing.md)
+- [Correcting Mode A/C stamp offsets](mode-ac-offsets.md)
+- [How large the calibrator's sample is](size-of-the-sample.md)
+- [A GNSS clock as a constant and a bounded stray](bounded-gnss-clock.md)
 - [One fit in place of the learners](one-fit.md)
 - [Faults that begin in mid-run](faults-that-begin.md)
 - [A gate on the risk of each fix](gate-on-risk.md)
@@ -56,6 +62,11 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## The cluster
 
+- [One rule for overload](one-rule.md)
+- [What times the stations is kept, and a cold engine is let in gradually](ramp.md)
+- [A slow third copy stays ready](slow-third-copy.md)
+- [Using the faster of two survivors](faster-survivor.md)
+- [A crowd delays only itself](late-tiles.md)
 - [Adding fields to stored and public values](editions.md)
 - [Commands that destroyed things unasked](no-silent-destruction.md)
 - [Settling cuts, and starting etcd afresh](epochs.md)
@@ -109,6 +120,16 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## Speed
 
+- [Where the time goes in 0.6.0](where-the-time-goes-0.6.0.md)
+- [The target on separate machines, in 0.7.0](the-target-in-0.7.0.md)
+- [Tracing a tick through the cluster](tracing.md)
+- [The cost outside the engine](outside-the-engine.md)
+- [Making Mode A/C lanes and tiles cheaper](sieve.md)
+- [A cheaper search of crowds](crowd-search.md)
+- [A large region is fitted when its evidence asks for it](fits-by-evidence.md)
+- [The gate in packs, and what a Mode S lane still costs](gate-in-packs.md)
+- [What the clocks' suspects may cost](open-faults.md)
+- [The clocks on several threads, and then as units](clocks-on-threads.md)
 - [Passes over the hot paths](speed.md)
 - [Making the fit cheap](cheaper-fits.md)
 - [What the gate costs](gate-cost.md)
@@ -134,6 +155,9 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## Operating
 
+- [Reading history through the cluster](history-through-the-cluster.md)
+- [Saying what the load is](load.md)
+- [Sizing a centre](sizing.md)
 - [One verdict on the service](verdict.md)
 - [A console that cannot delay a report](console.md)
 - [How a console knows of the other centre](console-of-two-centres.md)
@@ -149,6 +173,8 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## Testing and checks
 
+- [Judging a faster engine in pairs](paired-comparison.md)
+- [Simulating networks as they are built](real-builds.md)
 - [Leads that nobody has followed](leads.md)
 - [The checker's drills in CI](drills-in-ci.md)
 - [The simulator: slices, hearing and what `heard_by` means](simulator.md)
