@@ -174,6 +174,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 ## Testing and checks
 
 - [Judging a faster engine in pairs](paired-comparison.md)
+- [A simulation that can collapse](costed-simulation.md)
 - [Simulating networks as they are built](real-builds.md)
 - [Leads that nobody has followed](leads.md)
 - [The checker's drills in CI](drills-in-ci.md)
