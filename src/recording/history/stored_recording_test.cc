@@ -147,6 +147,14 @@ TEST(StoredRecording, Format6ExportsWholeAndGivesItsReports) {
               ElementsAre(245U, 16614923225852757768U, 3779875446U, 21814U));
 }
 
+TEST(StoredRecording, Format7ExportsWholeAndGivesItsReports) {
+  History history = stored("format-7");
+  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 14524404073592405698U,
+                                                   14524405188465418481U, 21241614U, 43554170U));
+  EXPECT_THAT(sums_of_reports(history),
+              ElementsAre(249U, 5372097199034464785U, 3840951420U, 22584U));
+}
+
 // If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
 // folder.
 TEST(StoredRecording, TheNewestReplaysToItsStoredReports) {
