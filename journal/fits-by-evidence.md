@@ -63,10 +63,17 @@ Of the 0.05 point of delivery that the gate and the fits may spend, `ordinary-da
 **Heights are a miss.** In a first minute, up to half a point fewer Mode S reports have one, and on `nation` 1 to 2 points fewer Mode A/C reports, probably since doubts shrink only at a fit.
 Over 22 s, neither a price of 12 µs for 30 nor taking every small change gave those back: 24.0 and 24.2%, for 24.3, and 25.5 before. The horizontal p95 rose by up to 4%.
 
-Over rough surveys the 95% ellipse holds 88% after 30 s, for 95%. The surveys that are over 15 m off are corrected sooner, so they no longer widen it, and nothing stands for the many smaller errors.
+**Rough surveys first gave too small an ellipse:** it held 88%, and with cheaper fits 59%, for 0.6.0's 95%. The sites that are over 15 m off were corrected sooner, so they no longer widened it, and nothing stood for the many smaller errors.
+Now every station gets up to 15 m more once 5 to 25% of the sites have been moved, and a region with a fault for every eighth station gets no discount. Of Mode S, over 30 to 60 s:
 
-`rough_survey_costs_sevenfold` passes with `--echoes`, at 2.4 times the CPU. Without, it fell from 6.7 or more to 4.3, where 3 would pass. Each of some 100 adopted faults is still set against every other fault (`Tally::moved`).
-A survey error for all sites, estimated as the air is, would mend both the cost and the ellipse.
+| surveys to | delivered, % | p95, m | in the ellipse, % | fits, ms a second |
+|---|---|---|---|---|
+| 30 m, seed 11 | 99.67 → 99.70 | 28.1 → 20.1 | 95.0 → 99.99 | 724 → 156 |
+| 30 m, seed 12 | 99.82 | 21.1 | 99.2 | 172 |
+| 12 m, seed 13 | 99.99 → 100 | **12.3 → 14.3** | 98.2 → 99.9 | 125 → 110 |
+
+Before the discount for gross faults, `rough_survey_costs_sevenfold` passed with `--echoes`, at 2.4 times the CPU. Without, it fell from 6.7 or more to 4.3, where 3 would pass. Each of some 100 adopted faults is still set against every other fault (`Tally::moved`).
+A survey error for all sites, estimated as the air is, would mend the cost, and replace that allowance.
 
 ## One fit
 

@@ -299,6 +299,14 @@ TEST_F(LargeRegion, ManyRoughSurveysAreCorrectedTogether) {
     corrected += (used - to_ecef(grid.stations[station].position)).norm() < 25 ? 1 : 0;
   }
   EXPECT_GT(corrected, 30);
+
+  // The others are then not taken for exact.
+  const Sites& sites = grid.context->sites();
+  Exposure exposure;
+  grid.context->doubts().expose(
+      sites, std::array{sites[kInTheMiddle].id, sites[kInTheMiddle + 2].id},
+      to_ecef(GridNetwork::place(4, 4, 8000)), SignalKind::kShort, exposure);
+  EXPECT_GT(exposure.covariance_m2.trace() - 2 * exposure.covariance_m2(0, 1), 2 * 15 * 15);
 }
 
 TEST(NetworkFit, OnlyReflectorsAtSeveralStationsCastDoubtOnTheRest) {

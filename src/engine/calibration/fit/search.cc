@@ -408,6 +408,11 @@ bool has_a_new_gross_fault(const Story& before, const Story& story) {
   });
 }
 
+bool is_riddled(const Story& story, const Evidence& evidence) {
+  constexpr std::size_t kOneIn = 8;
+  return kOneIn * story.faults.size() > evidence.stations.size();
+}
+
 // Each would have hundreds of rivals, and none that matters.
 Story without_the_faded(Story story, const Evidence& evidence) {
   std::erase_if(story.faults, [&](const AdoptedFault& each) {
@@ -434,6 +439,8 @@ Conclusion search(Evidence& evidence, const Story& story,
     return !each.fault.is_of_an_aircraft() && each.size_m() > kMildM &&
            story.find(each.fault) == nullptr;
   });
+  // Among so many faults, some large one always comes or goes.
+  evidence.has_gross_news &= !is_riddled(found, evidence);
   const AdoptedFault* const doubted = reconsidered ? found.find(*reconsidered) : nullptr;
   // An echo's edges may have grown around another fault.
   const bool reconsiders = doubted != nullptr && (!evidence.is_large() || !is_mild(*doubted) ||
