@@ -1,5 +1,7 @@
 # One window of credit
 
+[One rule](one-rule.md) has since replaced the window. The measuring of links, and all on distance, still hold.
+
 ## Problem
 
 The [controller](overload.md#the-controller) that put traffic off had three faults. It knew only busy processors, so full links stopped the reports. It took distance for lag, so three sites 60 ms apart

@@ -3,7 +3,7 @@
 **Problem.** Storing and cutting go on when the engine cannot keep up, so reports would come later and
 later. What is dropped must be in the recording, or replay would differ.
 
-[Putting traffic off](#putting-traffic-off) is the present design, but [a window of credit](credit.md) has replaced its controller. The sections before it are of the first, which shed whole ticks.
+[Putting traffic off](#putting-traffic-off) is the present design, but [a window of credit](credit.md), and then [one rule](one-rule.md), have replaced its controller. The sections before it are of the first, which shed whole ticks.
 
 The proposer reads from the heartbeats how many ticks the best publisher is behind, and writes a level
 of shedding into the cut. The lag is counted in ticks and not in time, so that an election, in which no
