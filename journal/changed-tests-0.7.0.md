@@ -1,0 +1,36 @@
+# Are the tests that changed in 0.7.0 as strict as before?
+
+A change that makes a test fail can be "mended" in the test. So each test that was changed or replaced since 0.6.0 was read again, apart from the work that changed it.
+The verdicts are model-labelled. They come from the diffs, and nothing was run. No test file was deleted, and no scenario, scorer or checker changed.
+
+## Eased
+
+| test | in 0.6.0 | now | verdict |
+|---|---|---|---|
+| `OddNetworks.AnEchoThatNoReplyCanTestSpoilsFewReports` | One run, with at most 3 wrong reports and never four in a row | 20 disturbed runs, with at most 63 wrong, four runs of four, and 92% delivered | The limits are 0.6.0's own figures in those runs, so its pass was luck. But a broken promise now passes, under a name that is no `KnownBug`. |
+| Draw 900800897 | No floor; it delivered 41% | A floor of 32% | The test is stricter, but its floor accepts a real loss. See [reflectors](reflectors.md). |
+| The draws of `wam_silent_draws` | Most had to keep every promise but delivery | Under half delivered, and no wrong report | The pattern replaces the exit code, so their other promises go unchecked. They have next to no reports. Three tests that passed by silence are gone. |
+| `KnownBug.AFlappingNodeOnAmpleLinks…` | Seed 51 | The first seed from 194 to 1,200 that shows it | Seed 51 is now a passing case. Builds that seek no rare seeds assert nothing here. |
+| `BothModes.AnEmergencyThatMayBeItsSum…`, `AWingmansEmergencyIsUnchecked…` | Known bugs: from 5 s, the false code should not show | From 8 s, it must show with `codes_unchecked` | A changed promise, and no mend. A false code with no flag would pass from 5 to 8 s. |
+| `Verdict.AirlinersFarOutside…` | A known bug on seed 2, with a control that had no far aircraft | Four seeds, judged by their mean | The control is gone, and one bad seed can hide among three good ones. |
+
+## As strict, or stricter
+
+| test | change |
+|---|---|
+| The other odd networks | Each draw is a test. A blanket excuse for 24 silent draws became floors or known bugs. `--most-wrong` counts all draws together. |
+| `Moving.ANodeThatFallsBehindLetsGo…` | A lag of 4 ticks must now keep its work, and a new case of 32 ticks must let go. Its other checks stand. |
+| The cold start in `overload_test.cc` | A known bug became a passing test in the same world, with a check that the case arises. |
+| `lasting_faults_test.cc` | Seeds 104 and 59 became passing cases. The first bug has a new seed, 257. The second, an echo on a low path, has none in this file. |
+| The archive in `history_test.cc` | Each of the first 60 writes is made to fail. |
+| `playback_test.cc`, `test_browser.py` | A stop must now show as unfit. |
+| `test_alerts.py` | One new metric is excused from being always present, since it exists only in trouble. More alerts are expected. |
+| The other cases in `both_modes_test.cc` | They check every report of a span, where they checked the last. |
+
+The remaining changes add cases or follow an interface.
+
+## The cadence scorer
+
+0.6.0 changed `reports_per_interval`: of the grids of 1 s that miss equally few slots, it takes the one with the fewest second reports. That can only lower the figure, so it is an easing.
+It is a small one. A mean over whole slots depends on the phase only at the ends of a span, and where two reports straddle a slot that is not due. A target that steadily reports too often still shows.
+Delivery and accuracy keep the old grid, and so does the independent checker. The rule can stay.
