@@ -27,6 +27,9 @@ A third of the stations have lines to both survivors, and can move at once. The 
 The share is the excess of time, up to 60%. The faster node then has four fifths of the stations, and its own thread about 0.45 core on `nation`. With three nodes up nobody moves: relieving the
 slowest would load the middle one, which sets the pace.
 
+In the costed simulation, with three agents and 20 seeds each, the faster survivor acknowledged 75% of the receptions where the slower took 1.2 to 2.6 times as long. With equal machines the same count gave 55%.
+That was one trial, and is not a kept test. The gain in the age of reports has not been measured.
+
 ## Lanes make way
 
 By the clock, the calibrator's and the publisher's steps took 10 ms each on the slower survivor, for a few of processor time. They and the crowd's tile shared the processors with four jobs of lanes,
