@@ -7,6 +7,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## The engine
 
+- [Reflectors that have a ceiling, and that cover beacons](reflectors.md)
 - [The site as the unit of faults](shared-sites.md)
 - [Which stations to use, when many hear](choice-of-stations.md)
 - [Reports from thin, chance hearing](thin-hearing.md)
@@ -173,6 +174,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## Testing and checks
 
+- [Are the tests that changed in 0.7.0 as strict as before?](changed-tests-0.7.0.md)
 - [Judging a faster engine in pairs](paired-comparison.md)
 - [A simulation that can collapse](costed-simulation.md)
 - [Simulating networks as they are built](real-builds.md)
