@@ -72,8 +72,14 @@ Now every station gets up to 15 m more once 5 to 25% of the sites have been move
 | 30 m, seed 12 | 99.82 | 21.1 | 99.2 | 172 |
 | 12 m, seed 13 | 99.99 → 100 | **12.3 → 14.3** | 98.2 → 99.9 | 125 → 110 |
 
-Before the discount for gross faults, `rough_survey_costs_sevenfold` passed with `--echoes`, at 2.4 times the CPU. Without, it fell from 6.7 or more to 4.3, where 3 would pass. Each of some 100 adopted faults is still set against every other fault (`Tally::moved`).
+`rough_survey_costs_sevenfold` **still fails:** it fell from 6.7 or more times the CPU to 3.6, and with `--echoes` from 10.5 to 3.3, where 3 would pass. `dense_network_cost_grows_fast` passes, at 2.0. Each of some 100 adopted faults is still set against every other fault (`Tally::moved`).
 A survey error for all sites, estimated as the air is, would mend the cost, and replace that allowance.
+
+With 60 aircraft over three hubs, the ellipse held 93.9% on the seed of `TheFitsRegionsDoNotDriftApart`, for 0.6.0's 94.2, though over six seeds it held 94.2 for 93.9. More fits did not help.
+It holds 99% at first and 92% after 40 s, once the listed faults are ruled out and no longer cover for what the model lacks. Where there are several regions, a bias's own variance and 1.5 m of survey now count in the ellipse.
+That gives 94.3% on that seed and 94.7% over the six, of which one still holds only 91%. The peak goes from 97.3 to 98.1%. Counting only stations of the rim, only ties, or only poorly known biases gained 0.2 point at most.
+
+`KnownSeed.Formations2500034` turns on the last digits of such errors: it failed with three of the eight variants that it was run on, and with one earlier build. A four-station Mode A/C track with no codes is then shown twice beside its aircraft's target. The variant that was kept passes, which does not mend that.
 
 ## One fit
 
