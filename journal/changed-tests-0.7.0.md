@@ -11,8 +11,7 @@ The verdicts are model-labelled. They come from the diffs, and nothing was run. 
 | Draw 900800897 | No floor; it delivered 41% | A floor of 32% | The test is stricter, but its floor accepts a real loss. See [reflectors](reflectors.md). |
 | The draws of `wam_silent_draws` | Most had to keep every promise but delivery | Under half delivered, and no wrong report | The pattern replaces the exit code, so their other promises go unchecked. They have next to no reports. Three tests that passed by silence are gone. |
 | `KnownBug.AFlappingNodeOnAmpleLinks…` | Seed 51 | The first seed from 194 to 1,200 that shows it | Seed 51 is now a passing case. Builds that seek no rare seeds assert nothing here. |
-| `BothModes.AnEmergencyThatMayBeItsSum…`, `AWingmansEmergencyIsUnchecked…` | Known bugs: from 5 s, the false code should not show | From 8 s, it must show with `codes_unchecked` | A changed promise, and no mend. A false code with no flag would pass from 5 to 8 s. |
-| `Verdict.AirlinersFarOutside…` | A known bug on seed 2, with a control that had no far aircraft | Four seeds, judged by their mean | The control is gone, and one bad seed can hide among three good ones. |
+| `BothModes.AnEmergencyThatMayBeItsSum…`, `AWingmansEmergencyIsUnchecked…` | Known bugs: from 5 s, the false code should not show | From 5 s it may show only with `codes_unchecked`, and from 8 s it must | A changed promise, and no mend. |
 
 ## As strict, or stricter
 
@@ -25,6 +24,7 @@ The verdicts are model-labelled. They come from the diffs, and nothing was run. 
 | The archive in `history_test.cc` | Each of the first 60 writes is made to fail. |
 | `playback_test.cc`, `test_browser.py` | A stop must now show as unfit. |
 | `test_alerts.py` | One new metric is excused from being always present, since it exists only in trouble. More alerts are expected. |
+| `far_aircraft.py` | It had come to judge the mean of four seeds, with no control. Now each of eight seeds has the control and 0.6.0's limit. Three miss it, the original seed among them, and are the known bug. |
 | The other cases in `both_modes_test.cc` | They check every report of a span, where they checked the last. |
 
 The remaining changes add cases or follow an interface.

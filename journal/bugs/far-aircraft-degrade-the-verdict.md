@@ -30,6 +30,6 @@ A false "fit" is worse than a false alarm, so neither was kept.
 The guess was that a sound network gives evidence of no fault. It does: its stations have faint standing echoes, which the fit is sure of, and which matter only at long range. And any reply may have a glitch. Neither says anything of nearer aircraft.
 The coverage predictor was not used for the area. It asks only whether a fix is sharp enough, which these aircraft's are, and it takes 31 landscapes for each place.
 
-**Still open.** In three of the eight seeds a sound beacon is named for 12 to 18 s, with chances of 0.02 to 0.1. That is as much evidence as draw 5104 gives, so no threshold parts them.
+**Still open.** Three of the eight seeds are still degraded for 18 to 25 s. A sound beacon is named there for 12 to 18 s, and in a fourth for 6 s, with chances of 0.02 to 0.1. That is as much evidence as draw 5104 gives, so no threshold parts them.
 
 **Tests.** `Verdict.AirlinersFarOutsideASoundNetworkLeaveItFit`, `Judging.AircraftFarOutsideCountOnly…`, and `KnownBug.AirlinersFarOutsideANetworkCanPutASoundBeaconInDoubt`.

@@ -195,16 +195,22 @@ TEST(BothModes, AnEmergencyFromModeSStaysBesideAWingmanWhoseSumIsAnother) {
   }
 }
 
+void expect_unchecked_until_20_s(const std::vector<Report>& reports, Code code) {
+  for (const Report& report : between(reports, 5s, 20s)) {
+    EXPECT_TRUE(report.squawk != code || are_codes_unchecked(report));
+  }
+  for (const Report& report : between(reports, 8s, 20s)) {
+    EXPECT_EQ(report.squawk, code);
+  }
+}
+
 // If neither ever answers alone, these are the very receptions of a true hijack.
 TEST(BothModes, AnEmergencyThatMayBeItsSumWithAWingmanIsUnchecked) {
   const OldAircraft pair = straight({-2, 1, 2000}, {0.07, 0, 0}, 07000 | 04500);
   Sky sky;
   sky.fly(pair.flight, 0s, 20s);
   interrogate(sky, {&pair, 1}, 100ms, 20s, 1700ms);
-  for (const Report& report : between(publish(sky, 20s).reports, 8s, 20s)) {
-    EXPECT_EQ(report.squawk, 07500);
-    EXPECT_TRUE(are_codes_unchecked(report));
-  }
+  expect_unchecked_until_20_s(publish(sky, 20s).reports, 07500);
 }
 
 // They answer in turn as the wingman closes in, and from 22 s only together.
@@ -266,10 +272,7 @@ TEST(BothModes, AWingmansEmergencyIsUncheckedUntilTheLeaderAnswersAloneAndThenNu
   interrogate(sky, {&pair, 1}, 100ms, 45s, 1700ms);
   const std::vector<Report> reports = publish(sky, 45s).reports;
   EXPECT_EQ(std::ranges::count(between(reports, 25s, 45s), kEmergency, &Report::squawk), 0);
-  for (const Report& report : between(reports, 8s, 20s)) {
-    EXPECT_EQ(report.squawk, kEmergency);
-    EXPECT_TRUE(are_codes_unchecked(report));
-  }
+  expect_unchecked_until_20_s(reports, kEmergency);
 }
 
 // Its own Mode 2 code, or the squawk of an aircraft at its place: nothing tells which.
