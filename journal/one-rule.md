@@ -64,6 +64,8 @@ Three simulated nodes, 12 s of each hindrance, 12 or 16 seeds, which were used f
 - **A queue of the thinnest ticks lowered the capacity to its floor,** as while the calibrator is cold, though no traffic was to blame. It no longer does.
 - **From the floor, idle nodes took 1.5 s to take everything in,** where the old rule took 1 s. Agents wait 2 s and more after their last refusal, so a test's backlog was saved too late. The capacity now grows bold six times as fast while nothing is short.
   That was not enough. An agent changed its gateway amid the backlog, and each gateway took a second to rise from a tenth of its fresh traffic. An idle one now begins at the whole of that.
+- **Stations that return together on narrow links** then failed their test on one of its three seeds. It fails 18 of 120 seeds, and 16 without the quicker start, so that was not the cause. The backlog's pace doubled while its queue was still too short to count.
+  The pace now pauses at 30 ms of delay, and a queue of ticks amid backlog lowers the limit on age. With nearly those thresholds, 10 of the 120 failed; the second change alone left 16. The rest were not traced. So the test's promise is still not kept in about one run of twelve.
 - **Mode A/C first, in the deepest overload only** (the commit "Put Mode A/C off first in the deepest overload"). Below a share of 20% the pieces are few, and by the table above the engine would be about a third cheaper.
   At five times the load the simulation gave 25.3 reports for 26.2, gaps in 15 of 32 runs for 8, and one late report for none. It does not know that tiles cost more, so that may be the wrong verdict. It was not run on real nodes.
 

@@ -14,6 +14,8 @@ constexpr int kTicksPerSecond = 40;
 constexpr std::size_t kLatestTicks = 6;
 constexpr std::size_t kSecondsKept = 20;
 constexpr Duration kStandingQueue = 50ms;
+// That takes some ticks to show, in which a quick rise would double the pace. So it pauses at this.
+constexpr Duration kFirstQueue = 30ms;
 // A long delay is some four syncs or round trips, and any block may take one more.
 constexpr int kUnevennessDivisor = 4;
 // A delay that keeps the pace this near the least for so long is not of the backlog's making: a
@@ -75,6 +77,8 @@ void BacklogPace::step(const Signs& signs, double fresh) {
   fresh_per_tick_ = std::lerp(fresh_per_tick_, fresh, 1.0 / kTicksPerSecond);
   const bool stands = signs.delay && queue_stands(*signs.delay);
   const bool crowded = (stands && signs.has_block_on_the_way) || signs.stop;
+  const Duration calm = seconds_.empty() ? Duration::max() / 2 : std::ranges::min(seconds_);
+  const bool stirs = signs.delay && *signs.delay > calm + std::max(kFirstQueue, calm / 2);
   ticks_since_fall_ = std::min(ticks_since_fall_ + 1, kQuickAfterTicks);
   if (stopped_) {
     ticks_since_fall_ = 0;  // While nothing is taken, the delay says nothing of the pace.
@@ -86,7 +90,7 @@ void BacklogPace::step(const Signs& signs, double fresh) {
     if (signs.idle && ticks_since_fall_ == kQuickAfterTicks) {
       per_tick_ = std::max(per_tick_, std::min(kIdleStart * fresh_per_tick_, kMostIdleStart));
     }
-  } else if (!crowded) {
+  } else if (!crowded && !stirs) {
     per_tick_ *= std::lerp(1.0, signs.idle ? kIdleRise : kQuickRise,
                            static_cast<double>(ticks_since_fall_) / kQuickAfterTicks);
   }
