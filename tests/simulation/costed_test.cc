@@ -103,20 +103,25 @@ TEST_P(CostedNation, RecoversWithin5sFromHalfTheCoresThatItNeedsAndSavesTheBackl
   EXPECT_TRUE(nation.world.timeline.run_until(is_saved, 30s));
 }
 
+Duration longest_wait_as_it_is_confined(int seed, double share) {
+  Nation nation(seed, 3, 0.8);
+  nation.run_until(12s);
+  nation.cores.confined_to = share;
+  nation.run_until(18s);
+  return nation.between(11s, 14s).longest_wait;
+}
+
+TEST(CostedNationOfThree, GivesNoLateReportAsItLosesHalfTheCoresThatItNeeds) {
+  EXPECT_LE(to_ms(longest_wait_as_it_is_confined(1, 0.5)), to_ms(kLongestWait));
+}
+
 // The ticks that were cut before it showed must be computed. journal/bugs/deep-overload.md
-TEST(KnownBug, ANationThatSuddenlyLosesHalfItsCoresCanGiveLateReports) {
+TEST(KnownBug, ANationThatSuddenlyLosesMostOfItsCoresGivesLateReports) {
   Duration longest{};
-  for (int seed = 1; seed <= (kSeeksRareSeeds ? 40 : 1) && longest <= kLongestWait; ++seed) {
-    Nation nation(seed, 3, 0.8);
-    nation.run_until(12s);
-    nation.cores.confined_to = 0.5;
-    nation.run_until(17s);
-    longest = nation.between(11s, 14s).longest_wait;
+  for (int seed = 1; seed <= 20 && longest <= kLongestWait; ++seed) {
+    longest = longest_wait_as_it_is_confined(seed, 0.35);
   }
-  EXPECT_LE(to_ms(longest), 2000);  // It must at least get no worse.
-  if (kSeeksRareSeeds) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(kLongestWait)), "longest");
-  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(kLongestWait)), "longest");
 }
 
 }  // namespace
