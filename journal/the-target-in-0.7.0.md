@@ -2,3 +2,83 @@
 
 **Question.** Does `nation-attacked` still collapse at two centres of three and of six 4-core machines, and what does a report wait for now?
 One machine cannot say. The collapse needed slow, uneven machines, and the nodes of two centres of six take 48 cores, without their senders.
+
+**Method.** `bench/separate_machines.py`, 90 s from a cold start, with a connection for each station. Four senders play a tape, and stand with the feed at the near centre. The far one is 60 ms away.
+At 35 s, during the spoofing, the near centre and the far one's first voter freeze for good. Every run that was made is listed. The machines are virtual, and their network runs through tunnels, which take about 0.7 of a node's 4 cores.
+Ages are by the feed's clock, which differed from the nodes' by up to some tens of milliseconds.
+
+## The runs
+
+The target is 99% in the worst 5 s, no report over 750 ms old, and every reception acknowledged. No run had a false report.
+
+| commit, seed | machines a centre | delivered, % | worst 5 s, % | age p50, p99, oldest, ms | acknowledged, % | cores and GB of the busier survivor |
+|---|---|---|---|---|---|---|
+| [5040e8bf](where-the-time-goes-0.6.0.md) | 3; 6 | none; 4.7 | 0 | | 3; 11 | 6.0 GB |
+| e46e4561, 20101: the ramp, and the sample kept | 3 | 97.56 | 79.5 | 404, 763, 1,113 | 49 | 2.6, 1.5 |
+| | 6 | 97.92 | 88.2 | 273, 685, 1,275 | 97 | 2.4, 1.4 |
+| 29116c7c, 20102: one rule, and ticks of 50 ms | 3 | 99.54 | 97.6 | 306, 719, 994 | 91 | 2.6, 1.6 |
+| | 6 | 99.79 | **99.2** | 177, 385, **736** | **100** | 2.1, 1.4 |
+| dba49661, 20103 | 3, run A | 99.70 | 98.8 | 341, 624, 1,060 | **100** | 2.4, 1.7 |
+| | 3, run B | 97.94 | 76.1 | 341, 823, 2,684 | 96 | 2.6, 1.8 |
+| | 3, run C | 99.62 | 98.7 | 269, 594, 895 | **100** | 2.3, 1.7 |
+| | 6 | 99.68 | 98.9 | 211, 423, **712** | **100** | 1.8, 1.5 |
+| `wam solve`, seconds 10 to 28 of that seed | | | 99.0 | | | |
+
+**The collapse has ended, and the target is not met.** Run B broke a promise, with 1,017 late reports: [a third copy was seconds behind](bugs/third-copy-seconds-behind.md) as the voter was lost.
+
+Export and replay were checked only after the run of 29116c7c on six machines. Export gave the 385,122,943 receptions that were sent, and replay gave what was published.
+
+| the two survivors | seconds for a fixed loop on one thread | cores stolen by their hosts |
+|---|---|---|
+| A, C | 2.6, 1.5 | 0.03, 0.20; 0.04, 0.01 |
+| B | 3.0, 3.1 | 0.08, 0.14 |
+
+Senders were not always sound. In the last four runs hosts took 1.2 to 4.3 of the 6 cores from two of them, though each handed everything over. In the first run on six, one stalled, which cost 12 points for 9 s.
+
+## Where the time goes
+
+Run A, from 40 to 88 s, when two machines do everything. With two, "90%" is the last.
+
+| | measured | limit | how the limit is counted |
+|---|---|---|---|
+| seal to published, ms: typical; slowest 1% | 124; 352 | 11 | Two syncs of 2 ms, five hops of 1 ms, and a tick's least work spread over the cores. |
+| one copy of the engine, with its half of the fits, cores | 1.77 | 0.28 | Unit costs times what due reports need, on a processor about twice as fast. |
+| the rest, ns a reception, both nodes together | 310 | 265 | That floor is for six machines, so two should need less. |
+
+| phase, ms from the seal | typical tick: first, last | slowest 1% |
+|---|---|---|
+| uploads read | -2, 5 | -2, 1 |
+| sealed | 8, 14 | 9, 14 |
+| cut decided | 28 | 28 |
+| on two disks | 31, 35 | 30, 37 |
+| settled | 36, 40 | 38, 40 |
+| acknowledged | 85, 89 | 86, 92 |
+| calibrated | 45, 50 | 48, 61 |
+| lanes done | 67, 81 | 78, 173 |
+| tiles done | 98, 108 | **221, 345** |
+| published | 125, 131 | 371, 372 |
+
+| each of the two | |
+|---|---|
+| cores: lanes, tiles, calibrator and publisher; fits | 1.52, 1.52; 0.24, 0.25 |
+| its own thread, of which sending; stations' sockets; all else | 0.27, 0.05; 0.19; 0.23 |
+| cores of the machine: other programs and the kernel; idle | 0.65; 0.8 |
+| computing threads that are runnable and wait for a core | 1.25, 1.47 |
+| time that the block log is writing | 11%, 13% |
+| time with no job, for lack of the other's lanes; its tiles; a cut | 15%, 9%; 4%; 3% |
+
+| a report waits for, ms | mean | slowest 1% |
+|---|---|---|
+| the corridor's tile, in this tick and earlier ones | 33 | 202 |
+| lanes | 42 | 84 |
+| the cut | 29 | 0 |
+| results and blocks on their way | 14 | 64 |
+| calibration; the publisher | 9; 8 | 0; 14 |
+
+**Why the last were last.** More work in one unit. The corridor's tile takes 15 ms of a 50 ms tick, 67 ms in one tick of 100, and shares three quarters full machines with the lanes. In run C the slowest ticks waited for the slower machine's lanes instead.
+
+## What stands in the way
+
+1. **The engine's own delivery.** On this seed it gives 99.0% in the worst 5 s with no cluster at all. Mode A/C aircraft in the corridor are still being found at 12 to 20 s, and the cluster's ramp costs a further 0.1 to 0.3 point.
+2. **The oldest report** is 145 to 310 ms too old. Bursts in the corridor's tile and in the lanes make queues of 350 ms. [Letting a crowd delay only itself](late-tiles.md) removes the first.
+3. **Three machines have no slack.** A node that is a little short falls behind unnoticed while a backlog drains, as in run B. The engine is still some three times its floor, and lanes are two thirds of that.
