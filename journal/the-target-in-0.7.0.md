@@ -42,7 +42,7 @@ Run A, from 40 to 88 s, when two machines do everything. With two, "90%" is the 
 | | measured | limit | how the limit is counted |
 |---|---|---|---|
 | seal to published, ms: typical; slowest 1% | 124; 352 | 11 | Two syncs of 2 ms, five hops of 1 ms, and a tick's least work spread over the cores. |
-| one copy of the engine, with its half of the fits, cores | 1.77 | 0.28 | Unit costs times what due reports need, on a processor about twice as fast. |
+| one copy of the engine, with its half of the fits, cores | 1.77 | 0.28 | Unit costs times what due reports need, on a faster processor. |
 | the rest, ns a reception, both nodes together | 310 | 265 | That floor is for six machines, so two should need less. |
 
 | phase, ms from the seal | typical tick: first, last | slowest 1% |
@@ -81,4 +81,4 @@ Run A, from 40 to 88 s, when two machines do everything. With two, "90%" is the 
 
 1. **The engine's own delivery.** On this seed it gives 99.0% in the worst 5 s with no cluster at all. Mode A/C aircraft in the corridor are still being found at 12 to 20 s, and the cluster's ramp costs a further 0.1 to 0.3 point.
 2. **The oldest report** is 145 to 310 ms too old. Bursts in the corridor's tile and in the lanes make queues of 350 ms. [Letting a crowd delay only itself](late-tiles.md) removes the first.
-3. **Three machines have no slack.** A node that is a little short falls behind unnoticed while a backlog drains, as in run B. The engine is still some three times its floor, and lanes are two thirds of that.
+3. **Three machines have no slack.** A node that is a little short falls behind unnoticed while a backlog drains, as in run B. On these machines the engine still takes six times its floor, and lanes are two thirds of its units.
