@@ -278,9 +278,9 @@ TEST(KnownBug, LinksWithAThirdOfTheRoomLeaveGapsInTheReportsOfAFewAircraft) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), 1500), "longest");
 }
 
-// journal/bugs/stations-return-together.md
-TEST_P(NarrowLinks, StationsThatReturnTogetherGiveNoLateReport) {
-  Scene scene(GetParam(), 3);
+// Its `oldest` is the oldest that any report could have been.
+Service serve_stations_that_return_together(int seed) {
+  Scene scene(seed, 3);
   World& world = scene.world;
   const auto cut_stations_off = [&](int change) {
     for (const NodeId node : {1, 2, 3}) {
@@ -293,8 +293,27 @@ TEST_P(NarrowLinks, StationsThatReturnTogetherGiveNoLateReport) {
   world.timeline.run_for(8s);
   cut_stations_off(-1);
   world.timeline.run_for(6s);
-  EXPECT_GE(service_between(world, 11s, 17s).reports, 18);  // Of 24.
-  EXPECT_LE(to_ms(oldest_possible_since(world, 11s)), 1500);
+  return {.reports = service_between(world, 11s, 17s).reports,
+          .oldest = oldest_possible_since(world, 11s)};
+}
+
+// journal/bugs/stations-return-together.md
+TEST_P(NarrowLinks, StationsThatReturnTogetherGiveNoLateReport) {
+  const Service service = serve_stations_that_return_together(GetParam());
+  EXPECT_GE(service.reports, 18);  // Of 24.
+  EXPECT_LE(to_ms(service.oldest), 1500);
+}
+
+// In about one run of twelve. journal/one-rule.md
+TEST(KnownBug, StationsThatReturnTogetherOnNarrowLinksCanGiveLateOrFewReports) {
+  bool is_served = true;
+  for (int seed = 4; seed <= (kSeeksRareSeeds ? 300 : 4) && is_served; ++seed) {
+    const Service service = serve_stations_that_return_together(seed);
+    is_served = service.reports >= 18 && to_ms(service.oldest) <= 1500;
+  }
+  if (kSeeksRareSeeds) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+  }
 }
 
 TEST_P(NarrowLinks, ABacklogThatFillsThemPutsNoFreshTrafficOff) {
