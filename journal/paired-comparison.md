@@ -29,3 +29,19 @@ The simulator learnt three kinds of rare aircraft for this. On `rare-aircraft`, 
 | an emergency in Mode S; in Mode A/C | 2.1; **11.8** | |
 
 The two in bold were poor before any work on speed.
+
+## The account, at 1f5ab17c
+
+Against 0.6.0, on seed 1 of everything but `continent` and `headroom`: 392 figures are the same, 16 better, 6 in budget and **18 worse**. The work was steered by these same inputs.
+Wrong reports, false targets, wrong codes and the waits of rare aircraft and emergencies are within their tolerances on every load. One odd draw, 2070010005, has one wrong report for none.
+
+| worse | 0.6.0 | now | cause |
+|---|---|---|---|
+| Mode A/C reports with a height, %: `rare-aircraft`; `dense-radio`; `nation`; `nation-attacked` | 31.6; 22.8; 32.3; 31.5 | **19.9; 18.4**; 30.6; 30.6 | On `nation`, [fitting large regions by evidence](fits-by-evidence.md). The others are not traced, and their fits fell most. |
+| Mode S reports with a height, %: `rare-aircraft`; `ordinary-day`; `nation-attacked`; the peak | 82.5; 67.9; 81.5; 87.1 | **78.7**; 66.8; 80.7; 86.5 | Likely the same. |
+| Mode S reports with an altitude, %: `dense-radio`; `nation` | 99.62; 99.77 | 99.24; 99.72 | The first came with a27606cd. |
+| A new Mode S aircraft's first report, p95, s: `dense-radio`; `gnss-attack` | 1.31; 0.75 | 1.42; 0.84 | Not traced. |
+| Mode A/C reports with a squawk, %: `free-running`; odd networks | 95.2; 92.9 | 94.3; 92.4 | Not traced. |
+| Really built networks: delivered en route; Mode S with an altitude; with a height; Mode A/C with a height, % | 75.7; 99.8; 32.4; 12.8 | 73.4; 98.0; 31.1; 9.9 | Likely [counting a site once](shared-sites.md), which mends wrong answers. There terminal delivery rose by 3.5 points, and Mode A/C's by 6.2. |
+
+**Heights have no budget, so their loss is a debt.** It is to be paid before more speed is bought. No class has spent over 0.03 point of delivery beyond its tolerance on the loads, and no p95 has grown by over 7%.
