@@ -1,6 +1,6 @@
 # The roofline of 0.5.0
 
-**Problem.** The aim was half the CPU of 0.4.0, and the cluster takes [more than it did](../docs/performance.md#against-040). Wrong answers came first, and their mends added work. This file says how far the floor is.
+**Problem.** The aim was half the CPU of 0.4.0, and the cluster takes [more than it did](performance-0.6.0.md#against-040). Wrong answers came first, and their mends added work. This file says how far the floor is.
 
 ## Unit costs
 

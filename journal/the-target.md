@@ -45,7 +45,7 @@ The last row shows how little the engine leaves: 0.45 point and 26 ms, for the n
 
 **Question.** Does one cluster hold `nation` on 3 machines of 4 cores and `headroom` on 6, with and without the lasting loss of a voter? If not, on how many? Twelve such machines and their senders do not fit in 32 cores.
 
-**None of the sizes holds either load.** [Performance](../docs/performance.md#sizing) has the worst 5 s and the oldest reports. These are the other figures of those runs: commit 6236e080, seed 9701 for `nation` and 9702 for `headroom`.
+**None of the sizes holds either load.** [Performance](performance-0.6.0.md#sizing) has the worst 5 s and the oldest reports. These are the other figures of those runs: commit 6236e080, seed 9701 for `nation` and 9702 for `headroom`.
 The first voter was frozen for good at 35 s. Each cell gives the run with no fault, then that with the loss.
 
 | load, machines | senders | delivered, % | median age, ms | longest gap in the feed, ms | cores a node | stolen: mean, most | largest node, MB | exported, millions |
