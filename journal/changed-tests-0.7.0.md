@@ -34,3 +34,8 @@ The remaining changes add cases or follow an interface.
 0.6.0 changed `reports_per_interval`: of the grids of 1 s that miss equally few slots, it takes the one with the fewest second reports. That can only lower the figure, so it is an easing.
 It is a small one. A mean over whole slots depends on the phase only at the ends of a span, and where two reports straddle a slot that is not due. A target that steadily reports too often still shows.
 Delivery and accuracy keep the old grid, and so does the independent checker. The rule can stay.
+
+## Undone
+
+`PutBack.AVotersDiskWithOnlyALostHistorysPromise…` was for a time spared etcd's slow foundings, which narrowed a fault test's workload. It has them again, and passes.
+About 2 seeds in 24 meet a founding that holds reports for 1.4 s, so a change in the order of messages can still make it fail.

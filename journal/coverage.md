@@ -122,3 +122,7 @@ stations, which does not justify a spatial index.
 Of all the user's commands, this took longest: 5.4 s for `peak` and 6.9 s for `continent`, on one thread. The command now spreads the cells over the cores, with the same output. A node's console keeps to one thread.
 
 Reusing the result of landscapes that leave the same stations in sight, on one island whatever is lost, saved 15% of the CPU at the peak and nothing on the continent. It was not kept (`dc5c4bd4`).
+
+## A terrain's scale
+
+`field6/terrain_scale_in_geotiff_tags_ignored`: with a vertical datum, GDAL writes the scale and offset only as the grid's third axis. They are now read from there too.

@@ -40,3 +40,7 @@ Under five to eight aircraft it needs many minutes for that, and thinly heard st
 
 **What is left.** Two fifths of the missed slots are withheld for a site's place, an echo or the altitude. Their tracks are 50 to 75 m off at the median, and one in ten is over 150 m off, so the gate is right about them.
 The learned offsets move by 70 ns within minutes, against a stated 17. That looks like these sensors' rough surveys, which the clocks take up differently as the traffic moves. Learning each place to a few metres would be the next gain, and after it an upheaval that can be taken back once the clocks turn out unchanged.
+
+## Beside it
+
+`field6/one_stations_bad_repair_shows_a_hijack` is mended too: CAT021 took any one copy of a squitter, and now passes a new emergency on only once it has been heard twice.

@@ -216,8 +216,7 @@ void SimulatedRegister::found(std::uint64_t token, const std::vector<recording::
       "etcd", fmt::format("n{} founds {:x} with {}", node_, token, fmt::join(ids_of(voters), " ")));
   start_member(State::kMember, voters);
   group_ = &model_.found(token, ids_of(voters), node_);
-  const Duration longest =
-      timeline_.chance.percent(model_.slow_founding_percent) ? kLongestFounding : kLongestStart;
+  const Duration longest = timeline_.chance.percent(30) ? kLongestFounding : kLongestStart;
   life_->after(timeline_.chance.between(kLeastStart, longest),
                [group = group_, member = member_] { group->seat_founder(member); });
 }

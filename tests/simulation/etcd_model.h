@@ -78,7 +78,6 @@ class EtcdModel {
   void delete_sockets();  // Of every member.
 
   Wires& wires;
-  double slow_founding_percent = 30;
   double mishap_percent = 0;    // Of swaps, for each of: lost, late, reply lost.
   std::set<NodeId> walled_off;  // Followers that cannot connect to each other's ports.
 

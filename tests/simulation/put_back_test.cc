@@ -369,7 +369,6 @@ TEST(PutBack, AVotersDiskWithOnlyALostHistorysPromiseHoldsNoReportUp) {
     World world(seed, 3);
     const Outsiders outsiders{world};
     world.timeline.run_for(6s);
-    world.etcd.slow_founding_percent = 0;  // Any new epoch waits for that, up to 2.1 s.
     const std::uint64_t founding = world.settings().lineage.at(0).id;
     Machine& machine = *world.machines.at(3);
     machine.kill();
