@@ -131,6 +131,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [The gate in packs, and what a Mode S lane still costs](gate-in-packs.md)
 - [What the clocks' suspects may cost](open-faults.md)
 - [The clocks on several threads, and then as units](clocks-on-threads.md)
+- [The cost of 0.7.0's first changes, against 0.6.0](against-0.6.0.md)
 - [The performance of 0.5.0 and 0.6.0](performance-0.6.0.md)
 - [Passes over the hot paths](speed.md)
 - [Making the fit cheap](cheaper-fits.md)

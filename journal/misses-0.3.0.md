@@ -38,7 +38,7 @@ tracking and to near its roofline. This is every target of those that was missed
 | | Under 1 id change for each aircraft-hour | Met on ten new seeds; 1.6 on the worst of thirty other ordinary days. | Tracks hop within formations, or lose them in hard turns. |
 | | First report: a p95 of 5 s | 6.5 to 26 s; under 5 s on the median seed. | A run's p95 is its slowest new aircraft, which may be held back beside a Mode S one. |
 | | Other figures lose at most 0.1 point, and 5% of p95 | Mode A/C loses 0.12 point in bad weather, and the ordinary day's 3-D p95 rises 6%. | Not traced. |
-| | Three corridors: 1.5M receptions/s on one thread, and five times that on eight; ten times the aircraft for 12 times the CPU | See [performance](../docs/performance.md#the-engine). | [The engine outside the tracker](radar-sweeps.md) takes nearly all that the target allows. |
+| | Three corridors: 1.5M receptions/s on one thread, and five times that on eight; ten times the aircraft for 12 times the CPU | See [performance](performance-0.6.0.md). | [The engine outside the tracker](radar-sweeps.md) takes nearly all that the target allows. |
 | | Fewer rules and constants | Overriding rules fell from 19 to 13, but constants rose from 257 to 455. | The model's chances and rates are constants too, and following the radars added many. |
 | | Every seed that gave a second target is in a test or benchmark | Those of live runs are not. | The one that was tried does not repeat in `wam solve`. |
 | Speed | Receptions for each CPU second, ages and replay | All are missed but the busiest thread's load, the continent's p99 and, on one machine, the peak's p50. The cluster costs about what 0.2.0 did, and needs half as much memory again. [Performance](../docs/performance.md) has each, with its floor. | The engine's profile is flat, and it is computed twice. |

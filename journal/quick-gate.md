@@ -19,3 +19,7 @@ The longest stages were the clusters (504 s), lint (430 s), the sanitizer tests 
 **Lint beside the sanitizer stages,** six tests of clusters at once, and the threaded tests in six shards came next. They have not been timed on an idle machine, and the dearer fit has more than used up the gain.
 Under the address sanitizer on a busy machine, `Learning.AStationThatMisstampsModeAcGivesNoFalseReport` timed out after 900 s at f12b2e8b, where it had taken 307 s, and another test took 697 s.
 That flight and the two of 400 s amid reflectors now run only in the release build, and a test is allowed 1,800 s. This drops a check: they should return once the fit is cheaper.
+
+**In 0.7.0.** The sanitizer builds run beside the release tests and those of whole clusters, at the lowest priority, and clang-tidy skips files whose inputs have passed. Checkouts in any folder share the compiler's cache.
+A first run, with cold sanitizer builds and lint and some other work beside it, took 40 minutes, and no timed test failed. **The aim of 25 from cold is missed:** the work is over 800 core minutes, so overlap cannot reach it, and precompiled headers are next.
+The tests of whole clusters now take 11 minutes, of which the last 3 are tests that run alone.
