@@ -51,3 +51,5 @@ Nothing but age changed, and Mode S kept its median of 62 ms. It is one seed, an
 - An emergency that only Mode A replies give is one tick later in a crowd, and the wait for an emergency may not rise. A tile could be made punctual while it suspects one.
 
 The simulation of costs gave the longest wait for a report on six machines as 48 ms for 186, if no report waited for any tile.
+
+A first cut, in which a block names the crowds' tiles as late, is in [late-tiles.patch](late-tiles.patch). It is written against 9f918f33, and has not been built against it.
