@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "engine/lane_input.h"
 #include "engine/lane_output.h"
 #include "engine/tick.h"
 
@@ -21,9 +22,10 @@ class Lane {
   Lane(Lane&& other) noexcept;
   Lane& operator=(Lane&& other) noexcept;
 
-  // `receptions` may hold repeats, and may be late by any amount.
+  // Reuses the memory of an earlier output.
+  void step(const Context& context, const LaneInput& input, LaneOutput& output);
+  // The same, for receptions that are not dealt from a block.
   [[nodiscard]] LaneOutput step(const Context& context, std::span<const Reception> receptions);
-  // The same, reusing the memory of an earlier output.
   void step(const Context& context, std::span<const Reception> receptions, LaneOutput& output);
 
   // Equal histories give equal bytes, and a loaded copy goes on exactly as the original does.

@@ -94,9 +94,18 @@ BlockDealer::BlockDealer(ByteView block) {
   return links.ok() && times.ok() && times.left() == 0;
 }
 
-template <class Note>
-[[gnu::flatten]] bool BlockDealer::read(ByteView section, std::vector<Reception>& receptions,
-                                        Note note) const {
+struct BlockDealer::Record {
+  std::size_t run = 0;
+  std::size_t frame = 0;
+  StationTime arrival;
+  WallTime delivered;
+  StationId station = 0;
+  std::int16_t signal_centi_dbfs = 0;
+};
+
+template <class Start, class Take>
+[[gnu::always_inline]] inline bool BlockDealer::each_record(ByteView section, Start start,
+                                                            Take take) const {
   thread_local std::vector<Spelling> spare_frames;  // Kept for its memory.
   spare_frames.clear();
   const Header header = layout_.header;
@@ -114,7 +123,9 @@ template <class Note>
   const std::uint64_t signal_mask = low_bits(header.signal_bits);
   const std::uint64_t run_mask = low_bits(head.run_bits);
   const std::uint64_t frame_mask = low_bits(head.frame_bits());
+  const std::uint64_t later_mask = low_bits(header.delivery_bits());
 
+  start(frames, head.records);
   std::size_t run_index = 0;
   for (std::size_t bit = 0; bit < head.records * record_bits; bit += record_bits) {
     const std::uint64_t measured = bits_at(records, bit);
@@ -124,22 +135,36 @@ template <class Note>
     if (run_index >= runs.size() || frame_index >= frames.size()) [[unlikely]] {
       return false;
     }
-    const Run run = runs[run_index];
+    const Run& run = runs[run_index];
     const auto offset = static_cast<std::int64_t>(measured & low_bits(kOffsetBits));
-    Reception& reception = receptions.emplace_back();
-    reception.arrival.ns = plus(run.arrival.ns, offset);
-    reception.delivered = run.delivered;
-    if (header.has_delivery_offsets) {
-      const std::uint64_t later = bits_at(records, bit + delivery_at) & low_bits(kOffsetBits);
-      reception.delivered.ns = plus(run.delivered.ns, static_cast<std::int64_t>(later));
-    }
-    reception.station = run.station;
-    reception.signal_centi_dbfs = static_cast<std::int16_t>(
-        header.least_signal + (measured >> kOffsetBits & signal_mask) * header.signal_step);
-    frames[frame_index].copy_to(reception);
-    note(run_index);
+    const auto later = static_cast<std::int64_t>(bits_at(records, bit + delivery_at) & later_mask);
+    take(Record{
+        run_index,
+        frame_index,
+        {plus(run.arrival.ns, offset)},
+        {plus(run.delivered.ns, later)},
+        run.station,
+        static_cast<std::int16_t>(header.least_signal +
+                                  (measured >> kOffsetBits & signal_mask) * header.signal_step)});
   }
   return true;
+}
+
+template <class Note>
+[[gnu::flatten]] bool BlockDealer::read(ByteView section, std::vector<Reception>& receptions,
+                                        Note note) const {
+  const Spelling* frames = nullptr;
+  return each_record(
+      section, [&](std::span<const Spelling> all, std::size_t /*count*/) { frames = all.data(); },
+      [&](const Record& record) {
+        Reception& reception = receptions.emplace_back();
+        reception.arrival = record.arrival;
+        reception.delivered = record.delivered;
+        reception.station = record.station;
+        reception.signal_centi_dbfs = record.signal_centi_dbfs;
+        frames[record.frame].copy_to(reception);
+        note(record.run);
+      });
 }
 
 bool BlockDealer::deal_common(engine::CommonInput& common) const {
@@ -158,6 +183,55 @@ bool BlockDealer::deal_common(engine::CommonInput& common) const {
   const auto backlog = std::ranges::remove_if(counted, &Batch::backlog);
   common.batches.resize(common.batches.size() - backlog.size());
   return sound && !of_backlog;
+}
+
+// Each record is written to both lists, and stays in one. A branch would be mispredicted.
+[[gnu::flatten]] bool BlockDealer::deal_lane(engine::LaneId lane, engine::LaneInput& input) const {
+  struct Meaning {
+    std::uint32_t number = 0;  // The pulses, or the place among the Mode S frames.
+    std::uint8_t mode_ac = 0;  // 1 if it is.
+    std::uint8_t mode_s = 0;
+  };
+  thread_local std::vector<Meaning> kept_meanings;
+  thread_local std::vector<engine::ModeAcReception> mode_ac;
+  thread_local std::vector<engine::ModeSInput::Copy> mode_s;
+  const Meaning* meanings = nullptr;
+  engine::ModeAcReception* next_ac = nullptr;
+  engine::ModeSInput::Copy* next_s = nullptr;
+  const auto start = [&](std::span<const Spelling> frames, std::size_t count) {
+    kept_meanings.resize(std::max(kept_meanings.size(), frames.size()));
+    mode_ac.resize(std::max(mode_ac.size(), count));
+    mode_s.resize(mode_ac.size());
+    meanings = kept_meanings.data();
+    next_ac = mode_ac.data();
+    next_s = mode_s.data();
+    for (auto meaning = kept_meanings.begin(); const Spelling& spelling : frames) {
+      Frame frame;
+      spelling.copy_to(frame);
+      if (spelling.is_from_beacon()) {
+        *meaning++ = {};
+      } else if (frame.is_mode_ac()) {
+        *meaning++ = {engine::ModeAcReception::pulses_of(frame), 1, 0};
+      } else {
+        *meaning++ = {static_cast<std::uint32_t>(input.mode_s.frames.size()), 0, 1};
+        spelling.copy_to(input.mode_s.frames.emplace_back());
+      }
+    }
+  };
+  const auto take = [&](const Record& record) {
+    const Meaning meaning = meanings[record.frame];
+    *next_ac = {record.arrival, record.station, record.signal_centi_dbfs,
+                static_cast<std::uint16_t>(meaning.number)};
+    *next_s = {record.arrival, record.station, meaning.number, record.signal_centi_dbfs};
+    next_ac += meaning.mode_ac;
+    next_s += meaning.mode_s;
+  };
+  if (!sound_ || !each_record(layout_.sections[kFirstLane + lane], start, take)) {
+    return false;
+  }
+  input.mode_ac.insert(input.mode_ac.end(), mode_ac.data(), next_ac);
+  input.mode_s.copies.insert(input.mode_s.copies.end(), mode_s.data(), next_s);
+  return true;
 }
 
 bool BlockDealer::deal_lane(engine::LaneId lane, std::vector<Reception>& receptions) const {

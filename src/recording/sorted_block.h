@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/lane_input.h"
 #include "engine/routing.h"
 #include "recording/sorted_layout.h"
 
@@ -28,6 +29,8 @@ class BlockDealer {
   [[nodiscard]] bool is_of(const SharedBytes& block) const { return shared_ == block; }
 
   [[nodiscard]] bool deal_common(engine::CommonInput& common) const;
+  // Both append. The second gives whole receptions, which a lane does not need.
+  [[nodiscard]] bool deal_lane(engine::LaneId lane, engine::LaneInput& input) const;
   [[nodiscard]] bool deal_lane(engine::LaneId lane, std::vector<Reception>& receptions) const;
   [[nodiscard]] bool deal(const engine::LaneSet& lanes, engine::TickInput& input) const;  // Both.
 
@@ -48,6 +51,10 @@ class BlockDealer {
   explicit BlockDealer(sorted::Layout layout);
 
   [[nodiscard]] bool read_batches();
+  struct Record;
+  // Gives `start` the section's frames and its number of records, and then `take` each Record.
+  template <class Start, class Take>
+  [[nodiscard]] bool each_record(ByteView section, Start start, Take take) const;
   // Appends its receptions, and calls `note` with the index of each one's run.
   template <class Note>
   [[nodiscard]] bool read(ByteView section, std::vector<Reception>& receptions, Note note) const;

@@ -88,12 +88,29 @@ engine::Traffic routed_traffic(std::uint32_t replies, StationId stations) {
   return traffic;
 }
 
+std::vector<Reception> spelled(const engine::ModeSInput& input) {
+  std::vector<Reception> all;
+  for (const engine::ModeSInput::Copy& copy : input.copies) {
+    all.push_back(
+        {copy.arrival, {}, copy.station, copy.signal_centi_dbfs, input.frames[copy.frame]});
+  }
+  return all;
+}
+
 bool deals_alike(ByteView block, const engine::Traffic& traffic, const engine::LaneSet& lanes) {
   engine::TickInput expected;
   engine::TickInput dealt;
   for (int time = 0; time < 2; ++time) {
     engine::deal(traffic, lanes, expected);
     EXPECT_TRUE(BlockDealer(block).deal(lanes, dealt));
+  }
+  for (engine::LaneId lane = 0; lane < engine::kLaneCount; ++lane) {
+    engine::LaneInput split;
+    for (int time = 0; time < 2 && lanes[lane]; ++time) {
+      EXPECT_TRUE(BlockDealer(block).deal_lane(lane, split));
+    }
+    const engine::LaneInput whole(expected.lanes[lane]);
+    EXPECT_TRUE(split.mode_ac == whole.mode_ac && spelled(split.mode_s) == spelled(whole.mode_s));
   }
   return dealt.common.batches == expected.common.batches &&
          dealt.common.receptions == expected.common.receptions && dealt.lanes == expected.lanes;

@@ -17,6 +17,24 @@
 
 namespace wam::engine {
 
+// Empty if its station's clock has since been refused.
+[[nodiscard]] inline std::optional<Leftover> leftover_of(const Waiting& waiting,
+                                                         const ClockTable& clocks) {
+  constexpr double kUselessNs2 = 1e9;
+  const auto calibrated = clocks.calibrate(clocks.sites()[waiting.station].id, waiting.arrival,
+                                           waiting.signal_centi_dbfs);
+  const auto* arrival = std::get_if<Arrival>(&calibrated);
+  if (arrival == nullptr) {
+    return std::nullopt;
+  }
+  return Leftover{arrival->time(),
+                  arrival->station(),
+                  static_cast<std::uint32_t>(std::min(arrival->variance_ns2(), kUselessNs2)) + 1,
+                  static_cast<std::uint16_t>(to_ms(arrival->calibration_age())),
+                  waiting.code,
+                  waiting.ident};
+}
+
 struct Heard {
   double at_m = 0;
   const Site* site = nullptr;

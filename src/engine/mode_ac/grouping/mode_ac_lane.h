@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "engine/calibration/context.h"
+#include "engine/lane_input.h"
 #include "engine/mode_ac/grouping/burst_grouper.h"
 #include "engine/mode_ac/grouping/waiting_room.h"
 #include "engine/mode_ac/mode_ac_output.h"
@@ -24,9 +25,8 @@ class ModeAcLane {
     grouping_.sources.prefetch();
   }
 
-  // `receptions` are all of the lane's, Mode S too.
-  void step(const Context& context, std::span<const Reception> receptions, ModeAcOutput& output,
-            RefusalCounts& refusals);
+  void step(const Context& context, std::span<const ModeAcReception> receptions,
+            ModeAcOutput& output, RefusalCounts& refusals);
 
   template <class Self>
   static auto fields(Self& self) {
@@ -34,7 +34,7 @@ class ModeAcLane {
   }
 
  private:
-  void take_in(const Context& context, std::span<const Reception> receptions,
+  void take_in(const Context& context, std::span<const ModeAcReception> receptions,
                RefusalCounts& refusals);
   void group(const Context& context, ModeAcOutput& output, RefusalCounts& refusals);
 

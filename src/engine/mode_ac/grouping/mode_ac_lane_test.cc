@@ -53,8 +53,8 @@ TEST(ModeAcLane, GroupsACommonCodeFromAWholeContinentInOneBurst) {
     const WallTime start = kStart + static_cast<int>(second) * 1s;
     RefusalCounts refusals;
     output = {};
-    lane.step(Context(ideal_parts(sites, {second, start + 200ms})), one_burst(*sites, start),
-              output, refusals);
+    lane.step(Context(ideal_parts(sites, {second, start + 200ms})),
+              LaneInput(one_burst(*sites, start)).mode_ac, output, refusals);
   }
   EXPECT_EQ(output.plots.size(), kRegions * kEach);
   EXPECT_TRUE(output.leftovers.empty());
@@ -75,7 +75,7 @@ TEST(ModeAcLane, HandsOverAllLeftoversOfAPooledStationAndASampleOfAnother) {
   parts.pooled = std::make_shared<const std::vector<std::uint8_t>>(pooled);
   ModeAcOutput output;
   RefusalCounts refusals;
-  ModeAcLane().step(Context(parts), receptions, output, refusals);
+  ModeAcLane().step(Context(parts), LaneInput(receptions).mode_ac, output, refusals);
 
   std::array<int, 2> stood_for{};
   for (const Leftover& leftover : output.leftovers) {

@@ -7,7 +7,7 @@
 #include <variant>
 
 #include "engine/calibration/context.h"
-#include "engine/mode_ac/grouping/waiting_room.h"
+#include "engine/mode_ac/grouping/flight.h"
 #include "engine/mode_ac/mode_ac_output.h"
 #include "engine/solving/solver.h"
 
@@ -19,24 +19,6 @@ using Timings = boost::container::static_vector<Timing, kMostHearings>;
 
 // Receptions that are taken to be of one reply. Whether they are left over does not matter here.
 using Group = boost::container::static_vector<Leftover, kMostHearings>;
-
-// Empty if its station's clock has since been refused.
-[[nodiscard]] inline std::optional<Leftover> leftover_of(const Waiting& waiting,
-                                                         const ClockTable& clocks) {
-  constexpr double kUselessNs2 = 1e9;
-  const auto calibrated = clocks.calibrate(clocks.sites()[waiting.station].id, waiting.arrival,
-                                           waiting.signal_centi_dbfs);
-  const auto* arrival = std::get_if<Arrival>(&calibrated);
-  if (arrival == nullptr) {
-    return std::nullopt;
-  }
-  return Leftover{arrival->time(),
-                  arrival->station(),
-                  static_cast<std::uint32_t>(std::min(arrival->variance_ns2(), kUselessNs2)) + 1,
-                  static_cast<std::uint16_t>(to_ms(arrival->calibration_age())),
-                  waiting.code,
-                  waiting.ident};
-}
 
 [[nodiscard]] Group group_of(const Plot& plot, const Context& context);
 

@@ -2,13 +2,14 @@
 // or repeat its code. Receivers give them as replies, and they would pass for another code.
 #pragma once
 
-#include <vector>
+#include <span>
 
-#include "radio/reception.h"
+#include "engine/lane_input.h"
 
 namespace wam::engine {
 
-// Removes them from one tick's Mode A/C receptions, and keeps the order of the rest.
-void drop_trailing_frames(std::vector<const Reception*>& receptions);
+// The rest of one tick's receptions, in order. Valid until the next call on this thread.
+[[nodiscard]] std::span<const ModeAcReception> without_trailing_frames(
+    std::span<const ModeAcReception> all);
 
 }  // namespace wam::engine

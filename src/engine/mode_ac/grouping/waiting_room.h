@@ -14,19 +14,14 @@
 
 #include "base/serial.h"
 #include "engine/calibration/sites.h"
+#include "engine/lane_input.h"
+#include "engine/mode_ac/grouping/flight.h"
 #include "engine/prefetch.h"
 #include "engine/refusal.h"
 #include "geo/time.h"
 #include "radio/mode_ac.h"
 
 namespace wam::engine {
-
-// Two tables may calibrate one reception a little differently.
-constexpr Duration kSameReception = 200ns;
-
-// The radio horizon between an airliner and a hill.
-constexpr double kFarthestHearingM = 550'000;
-constexpr Duration kLongestFlight = 1850us;
 
 struct Waiting {
   enum class Stage : Code {
@@ -64,7 +59,7 @@ class WaitingRoom {
   using Filter = std::function<std::span<Waiting>(std::span<Waiting>)>;
 
   // `station` and `time` are the reception's, calibrated. False if too many are waiting.
-  bool add(const Reception& reception, StationIndex station, NetworkTime time) {
+  bool add(const ModeAcReception& reception, StationIndex station, NetworkTime time) {
     if (fresh_.size() >= kMostWaiting) {
       return false;
     }
@@ -73,9 +68,9 @@ class WaitingRoom {
     waiting.arrival = reception.arrival;
     waiting.station = station;
     waiting.signal_centi_dbfs = reception.signal_centi_dbfs;
-    waiting.code = mode_ac_code(reception.frame);
+    waiting.code = reception.code();
     waiting.stage = Waiting::Stage::kNew;  // With all three set, none is read back.
-    waiting.ident = mode_ac_ident(reception.frame);
+    waiting.ident = reception.pulses >= kCodeCount;
     return true;
   }
 

@@ -16,9 +16,8 @@ class Room : public testing::Test {
  protected:
   void hear(StationId station, Code code, Duration at) {
     const NetworkTime time = kStart + at;
-    ASSERT_TRUE(room.add(
-        {{time.ns - 7000 * std::int64_t{station}}, {}, station, -2000, mode_ac_frame(code)},
-        station, time));
+    ASSERT_TRUE(
+        room.add({{time.ns - 7000 * std::int64_t{station}}, station, -2000, code}, station, time));
   }
 
   // The stations of each run. Nothing is grouped.
