@@ -4,6 +4,7 @@
 `prepare` makes a kit, which holds the programs too. Copy it and this folder to every machine. Make
 a `tape` on the senders and the consumer; it serves every kit of that scenario, seed and length.
 Start `run` on each machine with the same options. Then `score` and `check` on the consumer.
+tests/checker/separate_run.py uses such a kit to check every promise through any faults.
 """
 
 import argparse
@@ -54,15 +55,20 @@ class Kit:
         return data / "bundle"
 
 
+def copy_libraries(programs: list[Path], folder: Path) -> None:
+    """All but the C library's own."""
+    linked = subprocess.run(["ldd", *programs], capture_output=True, text=True, check=True).stdout
+    for library in set(re.findall(r"=> (/\S+)", linked)):
+        name = Path(library).name
+        if not name.startswith(("libc.so", "libm.so")) and not (folder / name).exists():
+            shutil.copy(library, folder)
+
+
 def copy_programs(wam: Path, folder: Path) -> None:
-    """With every library but the C library's own."""
     folder.mkdir(parents=True)
     harness.run("strip", "--strip-debug", "-o", folder / "wam", wam)
     shutil.copy(shutil.which("etcd") or harness.fail("etcd is not installed"), folder)
-    linked = subprocess.run(["ldd", wam], capture_output=True, text=True, check=True).stdout
-    for library in re.findall(r"=> (/\S+)", linked):
-        if not Path(library).name.startswith(("libc.so", "libm.so")):
-            shutil.copy(library, folder)
+    copy_libraries([wam], folder)
 
 
 def prepare(options: argparse.Namespace) -> None:

@@ -11,7 +11,8 @@ import layout
 from delivery import Delivery
 from fault_checks import excused_spans, fault_table, no_gap, no_silence, on_time, overload_spans
 from feed import Feed
-from feed_checks import check_feed, four_stations, fresh_calibration, no_beacons, well_formed
+from feed_checks import (beacon_heard, check_feed, four_stations, fresh_calibration, no_beacons,
+                         well_formed)
 from field_checks import check_fields
 from joined_checks import Picture, check_stores
 from log_checks import no_breakdown
@@ -54,37 +55,46 @@ def check_centres(record: Path) -> tuple[list[Verdict], list[str]]:
     return verdicts, fault_table(feed, delivery, faults)
 
 
+def check_service(record: Path, feed: Feed, truth: Truth) -> tuple[list[Verdict], list[str]]:
+    """All that the consumers' machine can judge by itself."""
+    faults = fault_log.read(record / layout.FAULTS)
+    excused = excused_spans(faults)
+    matches = Matches(truth, feed)
+    delivery = Delivery(truth, feed, matches)
+    verdicts = [check_visits(record, feed, excused), *check_feed(record, feed),
+                *check_against_truth(feed, matches, delivery), *check_fields(truth, feed, matches),
+                on_time(feed, excused), no_silence(delivery, excused + overload_spans(faults)),
+                no_gap(feed, truth, faults),
+                *check_status(record, read_answers(record), feed, delivery, faults)]
+    return verdicts, fault_table(feed, delivery, faults)
+
+
 def check(record: Path) -> tuple[list[Verdict], list[str]]:
     """A verdict on each promise, and the lines of the table of faults."""
     if (record / layout.CENTRES[0]).exists():
         return check_centres(record)
-    faults = fault_log.read(record / layout.FAULTS)
-    excused = excused_spans(faults)
-    truth = Truth(record / layout.WORLD)
     feed = Feed(record / layout.STEADY_FEED)
-    matches = Matches(truth, feed)
-    delivery = Delivery(truth, feed, matches)
-    answers = read_answers(record)
-    verdicts = [*check_digests(record, feed, answers), check_visits(record, feed, excused),
-                *check_feed(record, feed), *check_against_truth(feed, matches, delivery),
-                *check_fields(truth, feed, matches), on_time(feed, excused),
-                no_silence(delivery, excused + overload_spans(faults)), no_gap(feed, truth, faults),
-                *check_status(record, answers, feed, delivery, faults), no_breakdown(record)]
-    return verdicts, fault_table(feed, delivery, faults)
+    verdicts, table = check_service(record, feed, Truth(record / layout.WORLD))
+    return [*check_digests(record, feed, read_answers(record)), *verdicts,
+            beacon_heard(feed, record), no_breakdown(record)], table
+
+
+def show(verdicts: list[Verdict], table: list[str]) -> int:
+    """Returns the exit code."""
+    for verdict in verdicts:
+        print(f"{'kept  ' if verdict.kept else 'BROKEN'} {verdict.promise:<18} {verdict.figure}")
+    print("", *table, sep="\n")
+    return 0 if all(verdict.kept for verdict in verdicts) else 1
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record", type=Path)
     try:
-        verdicts, table = check(parser.parse_args().record)
+        return show(*check(parser.parse_args().record))
     except (OSError, ValueError, KeyError) as error:
         print(f"cannot read the record: {error!r}", file=sys.stderr)
         return 2
-    for verdict in verdicts:
-        print(f"{'kept  ' if verdict.kept else 'BROKEN'} {verdict.promise:<18} {verdict.figure}")
-    print("", *table, sep="\n")
-    return 0 if all(verdict.kept for verdict in verdicts) else 1
 
 
 if __name__ == "__main__":

@@ -47,8 +47,9 @@ class Consumers:
             self.stop.wait(seconds)
             feed.terminate()
 
-    def resume(self, name: str) -> None:
-        digest.of_reports(self.resumed()).save(layout.named(self.record, layout.CONSUMERS, name))
+    def resume(self) -> None:
+        out = layout.named(self.record, layout.CONSUMERS, "resuming")
+        digest.of_reports(self.resumed()).save(out)
 
     def resumed(self) -> Iterator[bytes]:
         """Every whole line over all of the resuming consumer's lives."""
@@ -61,7 +62,7 @@ class Consumers:
                 yield line
             if line:
                 next_seq = json.loads(line)["seq"] + 1
-            if last_life:
+            elif last_life:
                 return
             self.stop.wait(self.draw.choice(RESUMER_ABSENCES_S))
 
@@ -81,17 +82,14 @@ def main() -> None:
     parser = layout.parser(__doc__)
     parser.add_argument("--cluster", type=Path, required=True)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--name", default="resuming", help="for the resuming consumer's digest")
-    parser.add_argument("--only-resuming", action="store_true", help="for a further machine")
     options = parser.parse_args()
     options.record.mkdir(parents=True, exist_ok=True)
     consumers = Consumers(options.wam, options.cluster, options.record, options.seed)
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda *_: consumers.stop.set())
     with ThreadPoolExecutor(3) as pool:
-        running = [pool.submit(consumers.resume, options.name)]
-        if not options.only_resuming:
-            running += [pool.submit(consumers.steady), pool.submit(consumers.visit)]
+        running = [pool.submit(each) for each in (consumers.resume, consumers.steady,
+                                                  consumers.visit)]
     for consumer in running:
         consumer.result()
     print("the consumers have stopped", file=sys.stderr)

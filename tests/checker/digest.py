@@ -8,6 +8,7 @@ seeded by its step from the `seq` before, so their order counts.
 
 import argparse
 import json
+import multiprocessing
 import re
 import sys
 import zlib
@@ -19,6 +20,7 @@ import numpy as np
 
 VERSION = 2
 CHUNK_BYTES = 1 << 19
+WORKERS = 3  # Each digests about three million receptions a second.
 REPORTS_PER_BUCKET = 1000
 TIME_DIGITS = 19  # From the year 2001 to 2286.
 SECOND_DIGITS = 10
@@ -33,6 +35,10 @@ class Digest:
     def add(self, bucket: int, count: int, checksum: int) -> None:
         old_count, old_checksum = self.buckets.get(bucket, (0, 0))
         self.buckets[bucket] = (old_count + count, old_checksum + checksum)
+
+    def merge(self, other: "Digest") -> None:
+        for bucket, (count, checksum) in other.buckets.items():
+            self.add(bucket, count, checksum)
 
     def count(self, bucket: int) -> int:
         return self.buckets.get(bucket, (0, 0))[0]
@@ -52,8 +58,7 @@ class Digest:
     def sum_of(paths: Iterable[Path]) -> "Digest":
         total = Digest()
         for path in paths:
-            for bucket, (count, checksum) in Digest.load(path).buckets.items():
-                total.add(bucket, count, checksum)
+            total.merge(Digest.load(path))
         return total
 
     @staticmethod
@@ -83,11 +88,18 @@ def add_receptions(digest: Digest, chunk: bytes) -> None:
         digest.add(int(second), len(chosen), int(chosen.sum()))
 
 
+def of_chunk(chunk: bytes) -> Digest:
+    digest = Digest()
+    add_receptions(digest, chunk)
+    return digest
+
+
 def of_receptions(stream: IO[bytes]) -> Digest:
     digest = Digest()
     stream.readline()
-    for chunk in whole_lines(stream):
-        add_receptions(digest, chunk)
+    with multiprocessing.Pool(WORKERS) as pool:
+        for part in pool.imap_unordered(of_chunk, whole_lines(stream)):
+            digest.merge(part)
     return digest
 
 

@@ -9,6 +9,7 @@ from typing import Callable
 
 import fault_log
 from injector import Injector
+from load import LEAD_NS
 from surveys import REVEALED_BY_TIMING, misdescribed
 
 DOWN_S = (0, 1, 3, 12)  # The last is long enough for a voter's role to pass on.
@@ -199,6 +200,29 @@ def amid_fits(do: Injector) -> None:
     fail()
 
 
+def fail_amid_ramp(do: Injector) -> None:
+    """Within the 7.5 s for which a large network's traffic is let in gradually."""
+    time.sleep(do.draw.uniform(0, 7.5))
+    single_fault(do, do.draw.choice(("kill", "power-loss", "pause", "cut-off", "empty-disk")),
+                 do.draw.choice(list(do.bed.members)))
+
+
+def fail_as_traffic_begins(do: Injector) -> None:
+    time.sleep(LEAD_NS / 1e9)
+    fail_amid_ramp(do)
+
+
+def amid_ramp(do: Injector) -> None:
+    """The stations are away until the engine is cold. A node fails as they return."""
+    do.settle()
+    os.killpg(do.load_group, signal.SIGSTOP)
+    with do.logged(fault_log.STATIONS_AWAY):
+        time.sleep(22)
+    os.killpg(do.load_group, signal.SIGCONT)
+    fail_amid_ramp(do)
+    do.outlast_excuse()
+
+
 def dead_then_restart(do: Injector) -> None:
     (dead, restarted, _), _ = do.settle()
     with do.down("kill", dead):
@@ -261,6 +285,7 @@ class Drill:
     zones: str  # A letter for each of the first nodes.
     round: Callable[[Injector], None]
     start: Callable[[Injector], None] = start
+    as_traffic_begins: Callable[[Injector], None] = lambda _: None
 
 
 DRILLS = {
@@ -273,6 +298,7 @@ DRILLS = {
     "flicker": Drill("abc", flicker),
     "overload": Drill("abc", overload),
     "amid-fits": Drill("abc", amid_fits),
+    "amid-ramp": Drill("abc", amid_ramp, as_traffic_begins=fail_as_traffic_begins),
     "fork": Drill("abcde", fork),
     "dead-then-restart": Drill("abc", dead_then_restart),
     "retire-and-kill": Drill("abcde", retire_and_kill),

@@ -98,4 +98,4 @@ def no_beacons(feed: Feed, record: Path) -> Verdict:
 def check_feed(record: Path, feed: Feed) -> list[Verdict]:
     return [well_formed(feed), sequence(feed), rising_time(feed), tick_times(feed),
             track_numbers(feed), four_stations(feed, record), fresh_calibration(feed),
-            beacon_heard(feed, record), no_beacons(feed, record)]
+            no_beacons(feed, record)]

@@ -24,6 +24,8 @@ CONSUMERS = "consumer-*.digest"
 VISITS = "visit-*.jsonl"
 LOGS = "*.log"  # Of the nodes and the consumers.
 
+STEADY_DIGEST = "steady.digest"  # Only on separate machines, where the feed stays behind.
+
 # Only with two centres. The steady feed is then the joined one.
 CENTRES = ("centre-1", "centre-2")  # Each one's faults, status, feed, digests and logs.
 REPLAYED = "replay.jsonl"  # In each of those.

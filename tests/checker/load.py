@@ -47,7 +47,7 @@ def pass_on(receptions: IO[bytes], player: IO[bytes], record: Path) -> None:
 def simulate(options: argparse.Namespace, world: Path) -> subprocess.Popen[bytes]:
     """The receptions come on its standard output."""
     (world / "receptions.csv").symlink_to("/dev/stdout")
-    start_ns = options.start_ns or time.time_ns() + LEAD_NS
+    start_ns = time.time_ns() + LEAD_NS
     return subprocess.Popen(
         [options.wam, "sim", options.scenario, f"--seed={options.seed}", f"--start-ns={start_ns}",
          f"--threads={options.threads}", f"--seconds={options.seconds}", "--out", world,
@@ -55,61 +55,46 @@ def simulate(options: argparse.Namespace, world: Path) -> subprocess.Popen[bytes
 
 
 @contextlib.contextmanager
-def playing(options: argparse.Namespace, source: int | IO[bytes]) -> Iterator[IO[bytes] | None]:
-    """Yields the player's input, if `source` is a new pipe. Digests what is acknowledged."""
-    share = [f"--share={options.share}"] if options.share else []
-    part = options.share.partition("/")[0] if options.share else "all"
+def acknowledged(play: list[object], out: Path,
+                 source: int | None = None) -> Iterator[IO[bytes] | None]:
+    """Runs a `wam play`, and digests what is acknowledged. Yields its input, if a new pipe."""
     acked_out, acked_in = os.pipe()
     fcntl.fcntl(acked_in, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
-    with tempfile.TemporaryDirectory() as scratch:
-        Path(scratch, "receptions.csv").symlink_to("/dev/stdin")
-        digester = subprocess.Popen([sys.executable, digest.__file__, "receptions",
-                                     layout.named(options.record, layout.ACKED, part)],
-                                    stdin=acked_out)
-        with digester, subprocess.Popen(
-                [options.wam, "play", scratch, "--cluster", options.cluster, "--shift-ns=0",
-                 f"--acked=/dev/fd/{acked_in}", *share, *options.play_option],
-                stdin=source, pass_fds=[acked_in]) as player:
-            os.close(acked_in)
-            os.close(acked_out)
-            yield player.stdin
+    digester = subprocess.Popen([sys.executable, digest.__file__, "receptions", out],
+                                stdin=acked_out)
+    with digester, subprocess.Popen([*map(str, play), f"--acked=/dev/fd/{acked_in}"],
+                                    stdin=source, pass_fds=[acked_in]) as player:
+        os.close(acked_in)
+        os.close(acked_out)
+        yield player.stdin
     if player.returncode or digester.returncode:
         sys.exit("the player failed")
-
-
-def play_share(options: argparse.Namespace) -> int:
-    with tempfile.TemporaryDirectory() as world:
-        Path(world, "truth.csv").symlink_to(os.devnull)
-        with simulate(options, Path(world)) as simulator:
-            assert simulator.stdout
-            with playing(options, simulator.stdout):
-                pass
-    return simulator.returncode
 
 
 def record(options: argparse.Namespace) -> int:
     world = options.record / layout.WORLD
     world.mkdir()
-    with simulate(options, world) as simulator, contextlib.ExitStack() as outputs:
-        player = (outputs.enter_context(playing(options, subprocess.PIPE)) if options.cluster
-                  else outputs.enter_context(open(os.devnull, "wb")))
-        assert simulator.stdout and player
-        pass_on(simulator.stdout, player, options.record)
+    acked = layout.named(options.record, layout.ACKED, "all")
+    with simulate(options, world) as simulator, tempfile.TemporaryDirectory() as scratch:
+        Path(scratch, "receptions.csv").symlink_to("/dev/stdin")
+        play = [options.wam, "play", scratch, "--cluster", options.cluster, "--shift-ns=0",
+                *options.play_option]
+        with acknowledged(play, acked, subprocess.PIPE) as player:
+            assert simulator.stdout and player
+            pass_on(simulator.stdout, player, options.record)
     (world / "receptions.csv").unlink()
     return simulator.returncode
 
 
 def main() -> int:
     parser = layout.parser(__doc__)
-    parser.add_argument("--cluster", type=Path, help="without it, only record what is to be sent")
+    parser.add_argument("--cluster", type=Path, required=True)
     layout.add_traffic_options(parser)
-    parser.add_argument("--share", metavar="I/N", help="only play, and only this part")
-    parser.add_argument("--start-ns", type=int, help="the same for every share and the record")
     parser.add_argument("--threads", type=int, default=2, help="of the simulator")
     parser.add_argument("--play-option", action="append", default=[], help="given to wam play")
     options = parser.parse_args()
     options.record.mkdir(parents=True, exist_ok=True)
-    return play_share(options) if options.share else record(options)
+    return record(options)
 
 
 if __name__ == "__main__":

@@ -67,10 +67,12 @@ def fly(options: argparse.Namespace, bed: Testbed, drill: Drill) -> None:
           running("load", options, bed, seed, f"--scenario={options.scenario}",
                   f"--seconds={options.seconds}") as load):
         injector.load_group = load.pid
-        time.sleep(CALM_START_S)
-        if load.poll() is not None:
-            sys.exit(f"the load has ended: see {options.record / 'load.log'}")
+        calm_until = time.monotonic() + CALM_START_S
         try:
+            drill.as_traffic_begins(injector)
+            time.sleep(max(0, calm_until - time.monotonic()))
+            if load.poll() is not None:
+                sys.exit(f"the load has ended: see {options.record / 'load.log'}")
             for done, _ in enumerate(rounds(until)):
                 drill.round(injector)
                 if done == 0 and time.monotonic() > until + CALM_END_S:
@@ -79,7 +81,8 @@ def fly(options: argparse.Namespace, bed: Testbed, drill: Drill) -> None:
         except Trouble as trouble:
             (options.record / layout.TROUBLE).write_text(str(trouble))
         except BaseException:
-            os.killpg(load.pid, signal.SIGKILL)
+            if load.poll() is None:
+                os.killpg(load.pid, signal.SIGKILL)
             raise
         load.wait()
         time.sleep(BLIND_END_S)

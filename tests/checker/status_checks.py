@@ -67,21 +67,24 @@ def used_bytes(answer: Answer) -> dict[str, int]:
             if "disk_used_bytes" in node}
 
 
-def half_empty(answers: Answers, fault: Fault) -> Flags:
+def half_empty(answers: Answers, fault: Fault, faults: list[Fault]) -> Flags:
     """The answers after a disk's loss at which it certainly held too little.
 
     That is under half of what it held before, and of what another node holds now. Half leaves room
     for retention, and for copies that were spare. A node measures its disk only every few seconds,
-    so a low figure proves this up to the answer in which it first appears.
+    so a low figure proves this up to the answer in which it first appears. The node's next
+    fault ends the proof, since it starts again with a figure of 0.
     """
     name = fault.nodes[0]
+    next_ns = min((other.start_ns for other in faults
+                   if other.start_ns > fault.start_ns and name in other.nodes), default=2**62)
     before, last, first_place = 0, -1, len(answers.all)
     wrong = np.zeros(len(answers.all), bool)
     for place, answer in enumerate(answers.all):
         used = used_bytes(answer)
         if answer["answered_ns"] < fault.start_ns:
             before = used.get(name, before)
-        elif answer["asked_ns"] > fault.end_ns and used.get(name, last) != last:
+        elif fault.end_ns < answer["asked_ns"] < next_ns and used.get(name, last) != last:
             if 2 * used[name] >= min(before, max(used.values())):
                 break
             last, first_place = used[name], min(first_place, place)
@@ -96,7 +99,7 @@ def all_clear(answers: Answers, faults: list[Fault]) -> Verdict:
     refilling = np.zeros(len(clear), bool)
     for fault in faults:
         if fault.kind in REFILLED_KINDS:
-            refilling |= half_empty(answers, fault)
+            refilling |= half_empty(answers, fault, faults)
     problems = answers.problems({"with a node away": clear & answers.absent,
                                  "beside a node listed as not live, or repairing": clear & unsound,
                                  "beside a disk that was half refilled": clear & refilling})

@@ -70,20 +70,28 @@ def expiry_ns(answers: list[Answer]) -> int:
                default=0)
 
 
-def check_digests(record: Path, feed: Feed, answers: list[Answer]) -> list[Verdict]:
-    kept_ns = expiry_ns(answers)
-    expired = int(feed.seq[feed.published_ns < kept_ns].max(initial=0))
+def compare_digests(record: Path, received: Digest, kept_ns: int = 0,
+                    expired_seq: int = 0) -> list[Verdict]:
     acked = Digest.sum_of(record.glob(layout.ACKED))
-    with open(record / layout.STEADY_FEED, "rb") as file:
-        received = digest.of_reports(file)
     return [
         compare("all_acknowledged", acked, [record / layout.SENT], name_second),
         compare("saved_once", acked, sorted(record.glob(layout.EXPORTS)), name_second,
                 -(-kept_ns // layout.SECOND_NS)),
         compare("replay", received, sorted(record.glob(layout.REPLAYS)), name_reports,
-                -(-expired // digest.REPORTS_PER_BUCKET)),
-        compare("same_feed", received, sorted(record.glob(layout.CONSUMERS)), name_reports),
-        one_seq(record, received)]
+                -(-expired_seq // digest.REPORTS_PER_BUCKET)),
+        compare("same_feed", received, sorted(record.glob(layout.CONSUMERS)), name_reports)]
+
+
+def steady_digest(record: Path) -> Digest:
+    with open(record / layout.STEADY_FEED, "rb") as file:
+        return digest.of_reports(file)
+
+
+def check_digests(record: Path, feed: Feed, answers: list[Answer]) -> list[Verdict]:
+    kept_ns = expiry_ns(answers)
+    expired_seq = int(feed.seq[feed.published_ns < kept_ns].max(initial=0))
+    received = steady_digest(record)
+    return [*compare_digests(record, received, kept_ns, expired_seq), one_seq(record, received)]
 
 
 def check_visits(record: Path, steady: Feed, excused_ns: list[tuple[int, int]]) -> Verdict:

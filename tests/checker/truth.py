@@ -48,12 +48,12 @@ def read_piece(world: Path, offset: int) -> tuple[list[NDArray[Any]], dict[int, 
 class Truth:
     """One row for each reply that was sent."""
 
-    def __init__(self, world: Path) -> None:
+    def __init__(self, world: Path, shift_ns: int = 0) -> None:
         offsets = range(0, (world / "truth.csv").stat().st_size, PIECE_BYTES)
         with ProcessPoolExecutor(WORKERS) as pool:
             pieces = list(pool.map(partial(read_piece, world), offsets))
         columns = [np.concatenate(parts) for parts in zip(*(piece for piece, _ in pieces))]
-        self.time_ns: Integers = columns[0]
+        self.time_ns: Integers = columns[0] + shift_ns
         self.aircraft: Integers = columns[1]
         self.ground: Floats = columns[2]
         self.height_m: Floats = columns[3]

@@ -1,0 +1,254 @@
+"""Makes a record on separate machines while faults come from outside, and checks it.
+
+It uses a kit of bench/separate_machines.py with one centre. README.md has the steps.
+"""
+
+import argparse
+import contextlib
+import os
+import shutil
+import sys
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Callable
+
+import numpy as np
+
+import audit as audits
+import check
+import digest
+import fault_log
+import harness
+import layout
+import load
+import separate_machines
+import watch
+from feed import Feed
+from local_cluster import start
+from log_checks import no_breakdown
+from separate_machines import TAPE_START_S, Kit
+from stream_checks import compare_digests, one_seq, steady_digest
+from truth import Truth
+
+LAUNCHER = """#!/bin/sh
+kit=$(dirname "$0")
+LD_LIBRARY_PATH=$kit/bin PYTHONPATH=$kit/python exec python3 -B "$kit/python/separate_run.py" "$@"
+"""
+QUIET_END_S = 20  # So that the verdict has to follow the stations' silence.
+PATIENCE_S = 240  # For the all-clear after that.
+SERVICE = "service.txt"
+
+
+class Machine:
+    """Only a node's own folder lies on the disk that faults hit."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.kit = Kit(Path(__file__).parents[1])
+        self.plan = self.kit.plan
+        self.host: str = options.host
+        self.scratch: Path = options.scratch
+        self.data: Path = options.data / "node"
+        self.out: Path = options.out
+        self.record = self.scratch / "record"
+        self.world = self.scratch / layout.WORLD
+        self.old_disk = self.scratch / "old-disk"
+        for folder in (self.record, self.out):
+            folder.mkdir(parents=True, exist_ok=True)
+
+    def name(self) -> str:
+        return f"n{self.plan.centres[0].index(self.host) + 1}"
+
+    def cluster(self, bundle: str) -> Path:
+        private = self.record / "keys" / bundle
+        if not private.exists():
+            self.kit.bundle(bundle, private)
+        return private / "bundle" / "cluster.toml"
+
+    def start_s(self) -> int:
+        return int((self.record / "start").read_text())
+
+    def simulate(self, start_s: int, *more: object) -> list[str]:
+        when = ("--seconds", self.plan.seconds, "--start-ns", start_s * layout.SECOND_NS)
+        return [str(word) for word in (*self.kit.sim, *when, *more)]
+
+
+Step = Callable[[Machine, argparse.Namespace], None]
+
+
+def pack(options: argparse.Namespace) -> None:
+    """Adds the checker, NumPy and the command `check` to a kit."""
+    python, here = options.kit / "python", Path(__file__).parent
+    shutil.copytree(Path(np.__file__).parent, python / "numpy",
+                    ignore=shutil.ignore_patterns("tests", "include", "*.a"))
+    separate_machines.copy_libraries(list(python.rglob("*.so")), options.kit / "bin")
+    for source in (*here.glob("*.py"), *Path(harness.__file__).parent.glob("*.py")):
+        shutil.copy(source, python)
+    (options.kit / "check").write_text(LAUNCHER)
+    (options.kit / "check").chmod(0o755)
+
+
+def warm(here: Machine, _: argparse.Namespace) -> None:
+    """Makes a sender's tape, or the consumer's truth."""
+    if here.host in here.plan.senders:
+        here.world.mkdir()
+        (here.world / "truth.csv").symlink_to(os.devnull)
+        harness.run(*here.simulate(TAPE_START_S, "--out", here.world, "--overwrite", "--tape"))
+    elif here.host == here.plan.consumer:
+        harness.run(*here.simulate(TAPE_START_S, "--out", here.world, "--no-receptions"))
+
+
+def node(here: Machine, options: argparse.Namespace) -> None:
+    """Runs this machine's node, after it was stopped."""
+    if options.disk != "same":
+        shutil.rmtree(here.data)
+    if options.disk == "old":
+        shutil.copytree(here.old_disk, here.data)
+    cluster = here.cluster(f"centre1/bundles/{here.name()}")
+    start(here.kit.wam, "node", "--cluster", cluster, "--name", here.name(), "--data", here.data,
+          log=layout.named(here.out, layout.LOGS, here.name())).wait()
+
+
+def back_up(here: Machine, _: argparse.Namespace) -> None:
+    """Keeps a copy of the running node's folder, for `node --disk old`."""
+    shutil.rmtree(here.old_disk, ignore_errors=True)
+    with contextlib.suppress(shutil.Error):  # Files come and go meanwhile.
+        shutil.copytree(here.data, here.old_disk)
+
+
+def send(here: Machine) -> None:
+    part = here.plan.senders.index(here.host) + 1
+    play = [here.kit.wam, "play", here.world, "--tape", "--connections-per-station",
+            separate_machines.shift_for(here.start_s()), f"--share={part}/{len(here.plan.senders)}",
+            "--cluster", here.cluster("concentrator")]
+    with load.acknowledged(play, layout.named(here.out, layout.ACKED, str(part))):
+        pass
+
+
+def listen(here: Machine) -> None:
+    (here.record / layout.FAULTS).write_text(fault_log.HEADER)
+    viewer = here.cluster("archivist")
+    recorders = [start(sys.executable, "-B", Path(__file__).with_name(f"{script}.py"), here.record,
+                       "--wam", here.kit.wam, "--cluster", cluster,
+                       log=layout.named(here.out, layout.LOGS, script))
+                 for script, cluster in (("consume", here.cluster("consumer")), ("watch", viewer))]
+    time.sleep(here.start_s() + here.plan.seconds + QUIET_END_S - time.time())
+    deadline = time.monotonic() + PATIENCE_S
+    while time.monotonic() < deadline and not watch.ask(
+            [str(here.kit.wam)], viewer, here.record).get("survives_one_failure"):
+        time.sleep(1)
+    for recorder in recorders:
+        recorder.terminate()
+    for recorder in recorders:
+        recorder.wait()
+
+
+def run(here: Machine, options: argparse.Namespace) -> None:
+    """Is this machine's node, sender or consumers. The last two end after the traffic."""
+    (here.record / "start").write_text(str(options.start))
+    if here.host in here.plan.senders:
+        send(here)
+    elif here.host == here.plan.consumer:
+        listen(here)
+    else:
+        node(here, options)
+
+
+def mark(here: Machine, options: argparse.Namespace) -> None:
+    """On the consumer: once a fault is in force, and with no kind just before it is undone."""
+    begun = here.record / "fault"
+    if options.kind:
+        begun.write_text(" ".join([str(time.time_ns()), options.kind, *options.nodes]))
+        return
+    start_ns, kind, *nodes = begun.read_text().split()
+    with open(here.record / layout.FAULTS, "a", encoding="utf-8") as file:
+        file.write(fault_log.Fault(int(start_ns), time.time_ns(), kind, tuple(nodes)).row())
+
+
+def digest_sent(here: Machine) -> None:
+    """Flies the run again, so that neither the tape nor the player is taken at its word."""
+    with tempfile.TemporaryDirectory() as world:
+        Path(world, "truth.csv").symlink_to(os.devnull)
+        Path(world, "receptions.csv").symlink_to("/dev/stdout")
+        audits.audit(here.simulate(here.start_s(), "--out", world, "--overwrite"),
+                     digest.of_receptions, here.out / layout.SENT)
+
+
+def judge_service(here: Machine) -> None:
+    with contextlib.suppress(FileExistsError):
+        (here.record / layout.WORLD).symlink_to(here.world)
+    received = steady_digest(here.record)
+    received.save(here.out / layout.STEADY_DIGEST)
+    for path in (*here.record.glob(layout.CONSUMERS), here.record / layout.FAULTS):
+        shutil.copy(path, here.out)
+    shutil.make_archive(str(here.out / "status"), "gztar", here.record, layout.STATUS)
+    truth = Truth(here.world, (here.start_s() - TAPE_START_S) * layout.SECOND_NS)
+    feed = Feed(here.record / layout.STEADY_FEED)
+    verdicts, table = check.check_service(here.record, feed, truth)
+    with open(here.out / SERVICE, "w", encoding="utf-8") as file, contextlib.redirect_stdout(file):
+        check.show([one_seq(here.record, received), *verdicts], table)
+
+
+def audit(here: Machine, _: argparse.Namespace) -> None:
+    """The senders read history through the cluster, and the consumer judges what it got."""
+    if here.host == here.plan.consumer:
+        judge_service(here)
+    if here.host not in here.plan.senders:
+        return
+    cluster = f"--cluster={here.cluster('archivist')}"
+    jobs = [partial(audits.audit, [str(here.kit.wam), *verb, cluster], reduce,
+                    layout.named(here.out, pattern, "cluster"))
+            for verb, reduce, pattern in audits.READINGS] + [partial(digest_sent, here)]
+    with ProcessPoolExecutor() as pool:
+        own = jobs[here.plan.senders.index(here.host)::len(here.plan.senders)]
+        for job in [pool.submit(job) for job in own]:
+            job.result()
+
+
+def judge(options: argparse.Namespace) -> None:
+    """Gives every verdict, from copies of all the machines' --out folders."""
+    with tempfile.TemporaryDirectory() as name:
+        record = Path(name)
+        for folder in options.folders:
+            shutil.copytree(folder, record, dirs_exist_ok=True)
+        service = (record / SERVICE).read_text().splitlines()
+        verdicts = compare_digests(record, digest.Digest.load(record / layout.STEADY_DIGEST))
+        status = check.show([*verdicts, no_breakdown(record)], service)
+    sys.exit(status or any(line.startswith("BROKEN") for line in service))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    def on_a_machine(step: Step) -> argparse.ArgumentParser:
+        command = commands.add_parser(step.__name__, help=step.__doc__)
+        command.set_defaults(step=lambda options: step(Machine(options), options), disk="same")
+        command.add_argument("--host", required=True, help="this machine, as the kit names it")
+        command.add_argument("--data", type=Path, required=True, help="the disk that faults hit")
+        command.add_argument("--scratch", type=Path, required=True, help="on another disk")
+        command.add_argument("--out", type=Path, required=True, help="for logs and digests")
+        return command
+
+    for step in (warm, back_up, audit):
+        on_a_machine(step)
+    on_a_machine(run).add_argument("--start", type=int, required=True,
+                                   help="in seconds since 1970, some 20 s ahead")
+    on_a_machine(node).add_argument("--disk", choices=("same", "empty", "old"), default="same")
+    marking = on_a_machine(mark)
+    marking.add_argument("kind", nargs="?", help="such as kill, pause, cut-off or empty-disk")
+    marking.add_argument("nodes", nargs="*", help="such as n1")
+    packing, judging = (commands.add_parser(each.__name__, help=each.__doc__)
+                        for each in (pack, judge))
+    packing.add_argument("kit", type=Path)
+    packing.set_defaults(step=pack)
+    judging.add_argument("folders", type=Path, nargs="+")
+    judging.set_defaults(step=judge)
+    options = parser.parse_args()
+    options.step(options)
+
+
+if __name__ == "__main__":
+    main()
