@@ -37,14 +37,14 @@ def cpu_s_and_peak_mb(process: Process) -> tuple[float, float]:
     return (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"), peak_kib * 1024 / 1e6
 
 
-def start_agents(wam: Path, folder: Path, cluster: LocalCluster) -> dict[str, Process]:
+def start_agents(agent: list[str], folder: Path, cluster: LocalCluster) -> dict[str, Process]:
     """Each has a bundle of its own, with no keys but its station's."""
     agents = {}
     for port in rows_of(folder / "run" / "beast.csv"):
         bundle = folder / "bundles" / port["id"]
         who = ("--cluster", bundle / "cluster.toml", "--id", port["id"])
         what = ("--beast", port["port"], "--receiver", port["receiver"])
-        agents[port["id"]] = start(wam, "station", *who, *what, log=bundle / "log")
+        agents[port["id"]] = start(*agent, *who, *what, log=bundle / "log")
     return agents
 
 
@@ -81,7 +81,7 @@ def fly(options: argparse.Namespace, folder: Path) -> None:
             if sim.poll() is not None:
                 harness.fail(f"wam sim failed:\n{log.read_text()}")
             time.sleep(0.05)
-        agents = start_agents(wam, folder, cluster)
+        agents = start_agents(options.agent or [str(wam), "station"], folder, cluster)
         for agent in agents.values():
             cleanup.callback(stop, agent)
         for agent in agents.values():
@@ -137,6 +137,7 @@ def main() -> int:
     parser = harness.parser(__doc__, seconds=60)
     parser.add_argument("--scenario", default="peak-corridor", help="a name or a file")
     parser.add_argument("--base-port", type=int, default=7600, help="receivers start 100 above it")
+    parser.add_argument("--agent", type=str.split, help="a command in place of wam station")
     options = parser.parse_args()
     with harness.scratch_folder(options) as name:
         fly(options, Path(name))

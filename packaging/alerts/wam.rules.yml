@@ -136,6 +136,33 @@ groups:
         annotations:
           summary: Station {{ $labels.station }} cannot be used.
 
+      - alert: WamStationOutOfTouch
+        expr: max by (station, name) (wam_station_trouble{trouble="out_of_touch"})
+        for: 20s
+        labels: {severity: warning}
+        annotations:
+          summary: The link, machine or agent of station {{ $labels.station }} is down.
+
+      - alert: WamReceiverDead
+        expr: max by (station, name, trouble) (wam_station_trouble{trouble=~"receiver_.*"})
+        for: 20s
+        labels: {severity: warning}
+        annotations:
+          summary: Station {{ $labels.station }} has a sound link, but nothing from its receiver.
+
+      - alert: WamStationDeaf
+        expr: max by (station, name) (wam_station_trouble{trouble="deaf"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Station {{ $labels.station }} hears under a fifth of what it did.
+
+      - alert: WamSpoolLosing
+        expr: max by (station, name, trouble) (wam_station_trouble{trouble=~"spool_.*"})
+        labels: {severity: warning}
+        annotations:
+          summary: The spool of station {{ $labels.station }} has overflowed, or its disk fails.
+
       - alert: WamMaintenanceOverdue
         expr: max(wam_maintenance_overdue) > 0
         labels: {severity: warning}

@@ -91,7 +91,7 @@ void gather_problems(Health& health) {
 }
 
 // A node that is cut off says unfit, and one that publishes knows better.
-cluster::ServiceStatus service_in(const std::vector<Answer>& answers, WallTime now) {
+Health service_in(const std::vector<Answer>& answers, WallTime now) {
   const NodeStatus* best = nullptr;
   for (const Answer& answer : answers) {
     const NodeStatus* status = status_in(answer);
@@ -99,9 +99,10 @@ cluster::ServiceStatus service_in(const std::vector<Answer>& answers, WallTime n
       best = status;
     }
   }
-  return best != nullptr ? *best->service
-                         : cluster::ServiceStatus{engine::verdict_on_silence(now),
-                                                  {"no node that publishes answers"}};
+  if (best == nullptr) {
+    return {.service = {engine::verdict_on_silence(now), {"no node that publishes answers"}}};
+  }
+  return {.service = *best->service, .agents = best->agents};
 }
 
 struct Expiry {
@@ -304,7 +305,7 @@ std::vector<cluster::MemberStatus> Health::own_accounts() const {
 
 Health judge_health(const std::vector<Answer>& answers, const std::vector<net::Holder>& issued,
                     WallTime now) {
-  Health health{.service = service_in(answers, now)};
+  Health health = service_in(answers, now);
   if (const NodeStatus* best = best_informed(answers)) {
     health.cluster = *best;
   }

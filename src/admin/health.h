@@ -22,6 +22,7 @@ struct Health {
   std::vector<NodeHealth> nodes;
   std::optional<cluster::NodeStatus> cluster;  // From the node that knows best.
   cluster::ServiceStatus service;              // From a publisher, if one answers.
+  std::vector<cluster::AgentStatus> agents;    // From the same.
   cluster::ClusterLoad load;                   // From each node's own account.
   std::optional<WallTime> backed_up_until;
   std::vector<std::string> problems;

@@ -6,6 +6,7 @@
 #include <boost/json/value_from.hpp>
 #include <ranges>
 
+#include "admin/agents_output.h"
 #include "admin/load_output.h"
 #include "base/table_text.h"
 #include "console/load_document.h"
@@ -223,7 +224,8 @@ json::object health_object(const Health& health) {
                       {"survives_one_failure", health.survives_one_failure()},
                       {"weakness", health.weakness().value_or("")},
                       {"problems", json::value_from(health.problems)},
-                      {"warnings", json::value_from(health.warnings)}};
+                      {"warnings", json::value_from(health.warnings)},
+                      {"agents", agents_json(health.agents)}};
   if (const auto& cluster = health.cluster) {
     object.insert(
         {{"epoch", cluster->settled.epoch},

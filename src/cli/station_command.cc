@@ -1,4 +1,6 @@
 // wam station: the agent that runs beside a receiver.
+#include "cli/station_command.h"
+
 #include <limits>
 #include <memory>
 
@@ -48,45 +50,48 @@ void run(Arguments arguments) {
 
 }  // namespace
 
-void add_station_command(CLI::App& app) {
+void describe_station_command(CLI::App& command) {
   const auto arguments = std::make_shared<Arguments>();
   station::AgentOptions& options = arguments->agent;
-  CLI::App* command =
-      app.add_subcommand("station", "Pass one receiver's Beast stream to a cluster, with a spool");
-  command->footer("SIGHUP makes it read its cluster files and keys again.");
-  add_centres_option(*command, options.clusters)->required();
-  command->add_option("--id", options.station, "The station's id in stations.csv")
+  command.description("Pass one receiver's Beast stream to a cluster, with a spool");
+  command.footer("SIGHUP makes it read its cluster files and keys again.");
+  add_centres_option(command, options.clusters)->required();
+  command.add_option("--id", options.station, "The station's id in stations.csv")
       ->required()
       ->check(CLI::Range(StationId{1}, std::numeric_limits<StationId>::max()).description(""));
   command
-      ->add_option("--receiver", arguments->receiver,
-                   "The kind of receiver, which decides what its time stamps mean")
+      .add_option("--receiver", arguments->receiver,
+                  "The kind of receiver, which decides what its time stamps mean")
       ->required()
       ->check(CLI::IsMember(station::beast::known_receivers()));
-  CLI::Option* address = command->add_option("--beast", arguments->address, "Its Beast port")
+  CLI::Option* address = command.add_option("--beast", arguments->address, "Its Beast port")
                              ->type_name("[HOST:]PORT")
                              ->default_val("127.0.0.1:30005");
   CLI::Option* file =
-      command->add_option("--file", options.file, "Read this file instead, or - for standard input")
+      command.add_option("--file", options.file, "Read this file instead, or - for standard input")
           ->excludes(address);
-  command->add_option("--baud", options.serial.baud, "If that is a serial port (default: 3000000)")
+  command.add_option("--baud", options.serial.baud, "If that is a serial port (default: 3000000)")
       ->needs(file);
   command
-      ->add_flag("!--no-rts-cts", options.serial.rts_cts,
-                 "For a serial port that lacks those two wires")
+      .add_flag("!--no-rts-cts", options.serial.rts_cts,
+                "For a serial port that lacks those two wires")
       ->needs(file);
   command
-      ->add_option("--long-stamp-us", arguments->long_stamp_us,
-                   "How long after its start a long Mode S frame is stamped (default: by kind)")
+      .add_option("--long-stamp-us", arguments->long_stamp_us,
+                  "How long after its start a long Mode S frame is stamped (default: by kind)")
       ->check(CLI::Range(0.0, 1000.0));
-  command->add_option("--spool", options.spool,
-                      "Where receptions wait (default: spool, beside the first cluster file)");
-  command->add_option("--refuge", options.refuge,
-                      "Where they wait while its disk is not mounted (default: refuge, likewise)");
-  command->add_option("--spool-mb", arguments->spool_mb, "Past this size the oldest are dropped")
+  command.add_option("--spool", options.spool,
+                     "Where receptions wait (default: spool, beside the first cluster file)");
+  command.add_option("--refuge", options.refuge,
+                     "Where they wait while its disk is not mounted (default: refuge, likewise)");
+  command.add_option("--spool-mb", arguments->spool_mb, "Past this size the oldest are dropped")
       ->check(CLI::Range(5, 1'000'000))
       ->capture_default_str();
-  command->callback([arguments] { run(*arguments); });
+  command.callback([arguments] { run(*arguments); });
+}
+
+void add_station_command(CLI::App& app) {
+  describe_station_command(*app.add_subcommand("station"));
 }
 
 }  // namespace wam::cli

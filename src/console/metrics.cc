@@ -136,6 +136,29 @@ void add_load(const cluster::NodeLoad& load, Scrape& out) {
   }
 }
 
+void add_agent(const cluster::AgentStatus& agent, Scrape& out) {
+  const cluster::AgentCondition& condition = agent.condition;
+  const ClientMetric::Label id{"station", std::to_string(condition.station)};
+  out.gauge("wam_agent_age_seconds", "Since the agent last told its condition.",
+            to_seconds(agent.age), {id, {"version", condition.version}});
+  for (const auto& [kind, per_min] : {std::pair{"mode_ac", condition.mode_ac_per_min},
+                                      {"mode_s_short", condition.short_mode_s_per_min},
+                                      {"mode_s_long", condition.long_mode_s_per_min}}) {
+    out.gauge("wam_agent_frames_per_second", "From its receiver.", per_min / 60.0,
+              {id, {"kind", kind}});
+  }
+  out.gauge("wam_agent_spool_used_ratio", "Past 1, the oldest receptions are dropped.",
+            static_cast<double>(condition.spool_bytes) /
+                static_cast<double>(std::max<std::uint64_t>(condition.most_spool_bytes, 1)),
+            {id});
+  out.counter("wam_agent_receptions_lost_total", "By a full spool, or by its disk.",
+              condition.overflowed + condition.lost, {id});
+  for (const cluster::AgentTrouble trouble : agent.troubles) {
+    out.gauge("wam_station_trouble", "What its agent's condition shows.", 1,
+              {id, {"name", agent.name}, {"trouble", std::string(name(trouble))}});
+  }
+}
+
 void add_cluster(const cluster::NodeStatus& status, Scrape& out) {
   if (status.service) {
     add_verdict(*status.service, out);
@@ -149,6 +172,9 @@ void add_cluster(const cluster::NodeStatus& status, Scrape& out) {
               {{"role", certificate.role}, {"holder", certificate.name}});
   }
   add_load(status, out);
+  for (const cluster::AgentStatus& agent : status.agents) {
+    add_agent(agent, out);
+  }
   for (const cluster::FeedStatus& feed : status.feeds) {
     out.gauge("wam_feed_connected", "That consumer is connected to this node.", feed.is_connected,
               {{"holder", feed.holder}});

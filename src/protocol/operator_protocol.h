@@ -12,6 +12,7 @@
 
 #include "base/envelope.h"
 #include "engine/tick.h"
+#include "protocol/agent_condition.h"
 #include "protocol/identity.h"
 #include "protocol/load.h"
 #include "recording/recording.h"
@@ -58,7 +59,7 @@ struct ServiceStatus {
   engine::Verdict verdict;
   std::vector<std::string> reasons;       // A sentence for each of the verdict's.
   std::vector<std::string> interference;  // Likewise.
-  std::vector<std::string> stations;      // For those that are silent, or out for maintenance.
+  std::vector<std::string> stations;      // For those that are silent, in trouble or disabled.
   std::uint32_t maintenance_overdue = 0;
 };
 
@@ -94,6 +95,7 @@ struct NodeStatus {
   ClusterLoad load;
   std::vector<FeedStatus> feeds;
   std::optional<WallTime> backed_up_until;
+  std::vector<AgentStatus> agents;  // Only with `service`.
 };
 
 struct AskStatus {};

@@ -5,11 +5,13 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/release.h"
 #include "net/centres.h"
 #include "net/log.h"
 #include "net/watchdog.h"
 #include "station/beast/input.h"
 #include "station/centre_links.h"
+#include "station/receiver_watch.h"
 
 namespace wam::station {
 namespace {
@@ -25,7 +27,23 @@ constexpr Duration kLastReceipts = 300ms;
 constexpr Duration kLastWrites = 30s;      // Well within the 90 s that systemd allows.
 constexpr Duration kFirstWarning = 500ms;  // Of a spool that cannot be used.
 constexpr Duration kWarnEvery = 10s;
+constexpr Duration kLongStall = 5s;
 constexpr Duration kReportEvery = 60s;
+
+// When a count last rose.
+class LastRise {
+ public:
+  std::optional<Duration> since(std::uint64_t count, SteadyTime now) {
+    if (count > std::exchange(count_, count)) {
+      at_ = now;
+    }
+    return at_ ? std::optional(now - *at_) : std::nullopt;
+  }
+
+ private:
+  std::uint64_t count_ = 0;
+  std::optional<SteadyTime> at_;
+};
 
 struct Served : CentreLinks::Centre {
   bool is_absent = false;
@@ -48,7 +66,8 @@ std::string centre_field(const Served& centre) {
 class Agent {
  public:
   Agent(const AgentOptions& options, const std::vector<net::ClusterFile>& centres)
-      : input_(options.address
+      : options_(options),
+        input_(options.address
                    ? beast::tcp_input(loop_, *options.address, options.receiver.tcp_settings)
                    : beast::file_input(options.file, options.receiver.serial_settings,
                                        options.serial)),
@@ -60,17 +79,22 @@ class Agent {
         links_(loop_, options.station, dispatcher_, spool_) {
     links_.follow(centres);
     loop_.on_stop_signal([this] { stopped_ = true; });
-    loop_.on_reload_signal([this, &options] { reload(options.clusters); });
+    loop_.on_reload_signal([this] { reload(options_.clusters); });
   }
 
   void run(net::Watchdog& watchdog) {
     SteadyTime warn_at = net::steady_now() + kFirstWarning;
     SteadyTime report_at = net::steady_now() + kReportEvery;
+    SteadyTime tell_at = net::steady_now();
     read_and_upload();
     while (!stopped_ && !(ended_ && dispatcher_.is_done())) {
       watchdog.reassure();
       loop_.run_for(SpoolWorker::kWriteEvery);
       tend();
+      if (const SteadyTime now = net::steady_now(); now >= tell_at && input_->is_live()) {
+        tell_at = now + cluster::kAgentConditionPeriod;
+        tell_condition(now);
+      }
       if (const SteadyTime now = net::steady_now(); now >= warn_at) {
         warn_at = now + kWarnEvery;
         warn();
@@ -117,6 +141,30 @@ class Agent {
     disk_ = spool_.health();
     dispatcher_.tend();
     links_.keep_notes();
+  }
+
+  void tell_condition(SteadyTime now) {
+    auto condition = receiver_.look(decoder_.counters(), input_->is_connected(), now);
+    if (!condition) {
+      return;
+    }
+    condition->station = options_.station;
+    condition->version = program_version();
+    condition->spool_bytes = dispatcher_.spool_bytes();
+    condition->most_spool_bytes = options_.most_spool_bytes;
+    const DiskErrors& errors = dispatcher_.disk_errors();
+    const bool is_failing = !errors.standing.empty() || disk_.stalled > kLongStall;
+    const auto since_error = errors_.since(errors.count + disk_.sync_errors.count, now);
+    condition->since_disk_failure = is_failing ? 0s : since_error;
+    for (const CentreLinks::Centre& centre : links_.centres()) {
+      const Losses losses = dispatcher_.tally(centre.id).losses;
+      condition->overflowed = losses.overflowed;
+      condition->lost = losses.lost;
+      condition->since_overflow = overflows_[centre.id].since(losses.overflowed, now);
+      if (Route* route = dispatcher_.route(centre.id)) {
+        route->sender().tell(*condition);
+      }
+    }
   }
 
   void finish() {
@@ -205,6 +253,7 @@ class Agent {
 
   // Returns when to read again.
   SteadyTime upload() {
+    receiver_.count(receptions_);
     for (const Reception& reception : receptions_) {
       runs_.add(reception);
     }
@@ -252,7 +301,7 @@ class Agent {
         std::exchange(warned_of_disk_, errors.standing) != errors.standing) {
       spdlog::error("{}", errors.standing);
     }
-    if (disk_.stalled > kWarnEvery / 2) {
+    if (disk_.stalled > kLongStall) {
       spdlog::error("the spool's disk has not answered for {:.0f} s", to_seconds(disk_.stalled));
     }
     warn_of_input();
@@ -282,6 +331,7 @@ class Agent {
     }
   }
 
+  const AgentOptions& options_;
   net::Loop loop_;
   std::unique_ptr<beast::Input> input_;
   beast::Decoder decoder_;
@@ -295,6 +345,9 @@ class Agent {
   Bytes buffer_ = Bytes(kReadBytes);
   std::vector<Reception> receptions_;
   SpoolWorker::Health disk_;
+  ReceiverWatch receiver_;
+  LastRise errors_;
+  std::map<ClusterId, LastRise> overflows_;
   bool stopped_ = false;
   bool ended_ = false;
   bool has_uploaded_ = false;

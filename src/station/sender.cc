@@ -104,6 +104,13 @@ void Sender::add_backlog(std::vector<Run> runs) {
   }
 }
 
+void Sender::tell(const cluster::AgentCondition& condition) {
+  if (const auto node = gateway();
+      node && takes_conditions_.contains(*node) && takes_conditions_.at(*node)) {
+    switchboard_.send({*node}, pack(cluster::kAgentConditionFormat, condition));
+  }
+}
+
 WallTime Sender::wall_clock() const { return nearest_sendable(switchboard_.wall_clock()); }
 
 bool Sender::is_connected() const { return gateway() && shortlist_.is_sound(*gateway()); }
@@ -115,6 +122,7 @@ void Sender::on_open(net::Line line) {
     shortlist_.opened(line.node);
     steering_.opened(line.node);
     shown_.erase(line.node);
+    takes_conditions_.erase(line.node);
     paces_[line.node] = engine::kTickLength;
     ask_nodes(line.node);
   }
@@ -201,6 +209,11 @@ void Sender::on_message(net::Line line, ByteView message) {
   const auto is_mark = [](const cluster::RefusedRange& refusal) {
     return refusal.range.station == cluster::kMarkStation;
   };
+  if (!line.bulk && shown_.contains(line.node)) {
+    takes_conditions_.try_emplace(line.node,
+                                  std::ranges::count(receipt->refused, cluster::kOfferToKeepPace,
+                                                     &cluster::RefusedRange::range) == 0);
+  }
   std::erase_if(receipt->refused, [](const cluster::RefusedRange& refusal) {
     return contains(kOffers, refusal.range);
   });
@@ -302,6 +315,7 @@ void Sender::forget(net::Line line) {
     backlog_.reset();
   } else {
     steering_.closed(line.node);
+    takes_conditions_.erase(line.node);
   }
 }
 

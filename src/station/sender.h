@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "net/shortlist.h"
+#include "protocol/agent_condition.h"
 #include "station/backlog_window.h"
 #include "station/outbox.h"
 #include "station/steering.h"
@@ -40,6 +41,9 @@ class Sender final : public net::Caller {
   // They go out at the next poll(). None may be empty or longer than kLongestRun.
   void add(std::vector<Run> runs);
   void add_backlog(std::vector<Run> runs);  // Old, whatever the wall clock says.
+
+  // To the gateway in use, if that takes one.
+  void tell(const cluster::AgentCondition& condition);
 
   void limit_backlog(std::size_t receptions) { options_.most_backlog = receptions; }
 
@@ -111,6 +115,7 @@ class Sender final : public net::Caller {
   std::optional<SteadyTime> leaver_kept_until_;  // As the last of the gateways.
   cluster::HistoryMark mark_;
   std::map<NodeId, cluster::HistoryMark> shown_;
+  std::map<NodeId, bool> takes_conditions_;  // Known from a line's first receipt.
   std::uint64_t sent_ = 0;
   bool barred_ = false;
   std::optional<cluster::Refusal> last_refusal_;

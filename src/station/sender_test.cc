@@ -23,6 +23,14 @@ TEST_F(Gateways, SendsOnceToTheFirstAndHoldsTheSecondReady) {
   EXPECT_LE(longest, 55ms);
 }
 
+// It would hang up.
+TEST_F(Gateways, TellsNoConditionToANodeThatRefusedTheOffers) {
+  run(1s);
+  wires.on_sent = [](Line, const Bytes&) { ADD_FAILURE(); };
+  ASSERT_TRUE(sender->is_connected());
+  sender->tell({.station = 7});
+}
+
 TEST_F(Gateways, SendsNothingTwiceWhileTheGatewaySaysThatItWaitsForTheCluster) {
   run(1s);
   stalled = true;

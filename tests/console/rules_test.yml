@@ -204,6 +204,62 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="WamStationStale",alertstate="firing",severity="warning",station="3",name="Cape"}'
             value: 1
+  - name: WamStationOutOfTouch
+    interval: 1m
+    input_series:
+      - series: 'wam_station_trouble{instance="a",station="3",name="Ceuta",trouble="deaf"}'
+        values: 1x4
+      - series: 'wam_station_trouble{instance="a",station="7",name="Tarifa",trouble="out_of_touch"}'
+        values: _ _ 1x2
+    promql_expr_test:
+      - {eval_time: 1m30s, expr: 'ALERTS{alertname="WamStationOutOfTouch"}'}
+      - eval_time: 4m
+        expr: 'ALERTS{alertname="WamStationOutOfTouch"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamStationOutOfTouch",alertstate="firing",severity="warning",station="7",name="Tarifa"}'
+            value: 1
+  - name: WamReceiverDead
+    interval: 1m
+    input_series:
+      - series: 'wam_station_trouble{instance="a",station="3",name="Ceuta",trouble="deaf"}'
+        values: 1x4
+      - series: 'wam_station_trouble{instance="a",station="7",name="Tarifa",trouble="receiver_mute"}'
+        values: _ _ 1x2
+    promql_expr_test:
+      - {eval_time: 1m30s, expr: 'ALERTS{alertname="WamReceiverDead"}'}
+      - eval_time: 4m
+        expr: 'ALERTS{alertname="WamReceiverDead"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamReceiverDead",alertstate="firing",severity="warning",station="7",name="Tarifa",trouble="receiver_mute"}'
+            value: 1
+  - name: WamStationDeaf
+    interval: 1m
+    input_series:
+      - series: 'wam_station_trouble{instance="a",station="3",name="Ceuta",trouble="receiver_mute"}'
+        values: 1x4
+      - series: 'wam_station_trouble{instance="a",station="7",name="Tarifa",trouble="deaf"}'
+        values: _ _ 1x2
+    promql_expr_test:
+      - {eval_time: 1m30s, expr: 'ALERTS{alertname="WamStationDeaf"}'}
+      - eval_time: 4m
+        expr: 'ALERTS{alertname="WamStationDeaf"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamStationDeaf",alertstate="firing",severity="warning",station="7",name="Tarifa"}'
+            value: 1
+  - name: WamSpoolLosing
+    interval: 1m
+    input_series:
+      - series: 'wam_station_trouble{instance="a",station="3",name="Ceuta",trouble="deaf"}'
+        values: 1x4
+      - series: 'wam_station_trouble{instance="a",station="7",name="Tarifa",trouble="spool_overflowed"}'
+        values: _ _ 1x2
+    promql_expr_test:
+      - {eval_time: 1m30s, expr: 'ALERTS{alertname="WamSpoolLosing"}'}
+      - eval_time: 4m
+        expr: 'ALERTS{alertname="WamSpoolLosing"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamSpoolLosing",alertstate="firing",severity="warning",station="7",name="Tarifa",trouble="spool_overflowed"}'
+            value: 1
   - name: WamMaintenanceOverdue
     interval: 1m
     input_series:

@@ -55,7 +55,7 @@ class Alerts(unittest.TestCase):
         with LOCAL.open(f"http://{TARGETS[0]}/metrics", timeout=5) as response:
             text = response.read()
         subprocess.run(["promtool", "check", "metrics"], input=text, check=True)
-        only_in_trouble = {"wam_verdict_reason", "wam_member_short"}
+        only_in_trouble = {"wam_verdict_reason", "wam_member_short", "wam_station_trouble"}
         for name in set(re.findall(r"wam_\w+", RULES.read_text())) - only_in_trouble:
             self.assertEqual(len(query(f"count({name})")), 1, name)
         for name in re.findall(r"# TYPE (\w+)", text.decode()):

@@ -31,6 +31,7 @@ receivers_test(TwoCentresRunAsOne test_run_as_one.py)
 receivers_test(SnapshotsPutBack test_snapshots.py)
 receivers_test(EveryOutputOfTwoCentres test_joined.py)
 receivers_test(FilesThroughChangesOfCentre test_feed_files.py)
+receivers_test(AgentsTellTheirCondition test_agent_condition.py)
 receivers_test(Tapes test_tape.py)
 set_tests_properties(Receivers.TwoCentres Receivers.TwoCentresRunAsOne PROPERTIES TIMEOUT 600)
 

@@ -120,6 +120,7 @@ void ServiceWatch::review(const NodeStatus& status) {
     }
   }
   feeds_.review(consumers, mesh_.settings(), status.tick_time);
+  agents_.review();
   soonest_of_clients_ = soonest != nullptr ? std::optional(*soonest) : std::nullopt;
   news_.certificate_expires = own_ ? std::optional(own_->expires) : std::nullopt;
   news_.client_certificate_expires =
@@ -177,10 +178,13 @@ void ServiceWatch::complete(NodeStatus& status) const {
   status.backed_up_until = machine_news_.backed_up_until;
   if (std::optional<engine::Verdict> known = verdict(status)) {
     status.service = explained(*known, status);
+    std::vector<StationId> silent;
     if (known == published_ && !known->has(engine::Cause::kNoStationYet)) {
-      name_silent(silent_stations(*known, status.tick_time), mesh_.settings().network,
-                  *status.service);
+      silent = silent_stations(*known, status.tick_time);
     }
+    name_silent(silent, mesh_.settings().network, *status.service);
+    status.agents = agents_.agents(silent);
+    std::ranges::move(trouble_texts(status.agents), std::back_inserter(status.service->stations));
     name_maintenance(mesh_.settings(), status.tick_time, *status.service);
   }
   if (unchecked_time_.seen_lately(status.tick_time)) {

@@ -10,6 +10,7 @@
 
 #include "cluster/consensus/cut_log.h"
 #include "cluster/peers/mesh.h"
+#include "cluster/status/agent_watch.h"
 #include "cluster/status/feed_watch.h"
 #include "cluster/status/load_watch.h"
 #include "cluster/status/machine_news.h"
@@ -35,6 +36,8 @@ class ServiceWatch {
   void on_publication(const engine::Publication& publication);
   // Once a second, with what assess() gives.
   void review(const NodeStatus& status);
+
+  [[nodiscard]] AgentWatch& agents() { return agents_; }
 
   // Adds the verdict and the soonest expiries.
   void complete(NodeStatus& status) const;
@@ -63,6 +66,7 @@ class ServiceWatch {
   SteadyTime looked_at_;
   LoadWatch load_;
   FeedWatch feeds_;
+  AgentWatch agents_{mesh_};
   UncheckedTimeWatch unchecked_time_;
 };
 

@@ -66,6 +66,7 @@ class TcpInput final : public Input {
   }
 
   [[nodiscard]] bool is_live() const override { return true; }
+  [[nodiscard]] bool is_connected() const override { return connected_; }
 
  private:
   // A receiver shows no certificate, and the address that it last had may now be another's.

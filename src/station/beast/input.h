@@ -28,6 +28,7 @@ class Input {
   [[nodiscard]] virtual Read read(std::span<std::uint8_t> into) = 0;
   // False for a recording, which is of the past and can wait.
   [[nodiscard]] virtual bool is_live() const = 0;
+  [[nodiscard]] virtual bool is_connected() const { return true; }
 };
 
 // `settings` are the letters of the Beast's commands to send on connecting. C is the binary format,
