@@ -195,11 +195,11 @@ Publisher& Publisher::operator=(Publisher&& other) noexcept = default;
 
 // A gap filler is for a slot before that of any report from its lane in the same tick.
 Publication Publisher::step(const Context& context, std::span<const LaneOutput> lanes,
-                            std::span<const TileOutput> tiles) {
+                            std::span<const TileOutput> tiles, Duration oldest_report) {
   State& state = *state_;
   Publication publication{
       .tick = context.tick(), .first_seq = state.ledger.next_seq(), .lacks = context.lacks()};
-  state.oldest_report = context.oldest_report();
+  state.oldest_report = std::min(context.oldest_report(), oldest_report);
   state.refusals.clear();
   if (std::exchange(state.is_new, false)) {
     state.end_twins(publication);

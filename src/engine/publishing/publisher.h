@@ -23,9 +23,11 @@ class Publisher {
   Publisher& operator=(Publisher&& other) noexcept;
 
   // `lanes` and `tiles` have an entry for each, in order. A track that ends has no report in that
-  // tick but its last; a target that returns has a new track number.
+  // tick but its last; a target that returns has a new track number. Reports are at most
+  // `oldest_report` old at the tick, even if the context allows more.
   [[nodiscard]] Publication step(const Context& context, std::span<const LaneOutput> lanes,
-                                 std::span<const TileOutput> tiles);
+                                 std::span<const TileOutput> tiles,
+                                 Duration oldest_report = kOldestReport);
 
   // What the tiles and the publisher declined in the last step. Not saved.
   [[nodiscard]] const RefusalCounts& refusals() const;
