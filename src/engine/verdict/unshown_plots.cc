@@ -6,6 +6,7 @@
 
 #include "engine/cadence.h"
 #include "engine/report_place.h"
+#include "engine/select.h"
 
 namespace wam::engine {
 namespace {
@@ -57,14 +58,26 @@ void UnshownPlots::add(std::span<const LaneOutput> lanes, const Publication& pub
   }
 }
 
+// Until the first reports, a large network has 30,000 such plots in a second.
 void UnshownPlots::follow(const Eigen::Vector3f& ground_m, WallTime now) {
+  const auto reach_m = [](Duration silence) {
+    return kNearM + kFastestMPerS * static_cast<float>(to_seconds(silence));
+  };
+  const auto first_from = [&](float z_m) {
+    return senders_.begin() +
+           count_before(senders_, z_m, [](const Sender& each) { return each.ground_m.z(); });
+  };
   const auto distance_m = [&](const Sender& each) { return (each.ground_m - ground_m).norm(); };
-  const auto nearest = std::ranges::min_element(senders_, {}, distance_m);
-  if (nearest != senders_.end() &&
-      distance_m(*nearest) < kNearM + kFastestMPerS * to_seconds(now - nearest->heard)) {
+  const auto end = first_from(ground_m.z() + reach_m(kSlowestRadar));
+  const auto nearest = std::ranges::min_element(first_from(ground_m.z() - reach_m(kSlowestRadar)),
+                                                end, {}, distance_m);
+  const auto place = first_from(ground_m.z());
+  if (nearest != end && distance_m(*nearest) < reach_m(now - nearest->heard)) {
     *nearest = {ground_m, now, nearest->seconds + (nearest->heard == now ? 0 : 1)};
+    nearest < place ? std::rotate(nearest, nearest + 1, place)
+                    : std::rotate(place, nearest, nearest + 1);
   } else if (senders_.size() < kMostSenders) {
-    senders_.push_back({ground_m, now, 1});
+    senders_.insert(place, {ground_m, now, 1});
   }
 }
 

@@ -44,7 +44,7 @@ class UnshownPlots {
 
   std::vector<Eigen::Vector3f> plots_m_;  // The ground below those since the last look.
   TargetTable<Shown> shown_;
-  std::vector<Sender> senders_;
+  std::vector<Sender> senders_;  // By rising z.
 };
 
 }  // namespace wam::engine
