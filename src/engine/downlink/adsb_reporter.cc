@@ -83,48 +83,59 @@ AdsbReporter::Kind AdsbReporter::kind_of(const Frame& frame) {
   return kind == kEven ? static_cast<Kind>(frame_bits(frame, 54, 1)) : kind;
 }
 
-void AdsbReporter::hear(const Context& context, const Reception& reception,
+const void* AdsbReporter::memory_for(const Frame& frame) const {
+  return last_.data() + kind_of(frame);
+}
+
+bool AdsbReporter::hear(const Context& context, const Reception& reception,
                         std::vector<AdsbReport>& reports) {
   const Frame& frame = reception.frame;
   const Kind kind = kind_of(frame);
   if (kind == kOther) {
-    return;
+    return false;
   }
   const Duration since = context.tick().time - last_[kind].time;
   if (since < -kOldestReport) {  // Time has been set back.
     *this = AdsbReporter(frame_bits(frame, 9, 24));
   } else if (since < kCopiesComeWithin &&
              std::memcmp(last_[kind].bits.data(), &frame.bytes[4], sizeof(RegisterBits)) == 0) {
-    return;  // Compared in place, since a copy of seven bytes stalls the processor.
+    return false;  // Compared in place, since a copy of seven bytes stalls the processor.
   }
   const std::optional<WallTime> time = time_heard(context, reception);
   if (!time || *time <= last_[kind].time + kSameReply) {
-    return;
+    return true;
   }
-  if (kind > kOdd) {
-    if (const Heard heard{*time, register_of(frame)}; is_believed(kind, heard, reception.station)) {
-      last_[kind] = heard;
-    }
-    return;
+  if (kind <= kOdd) {
+    take_position(context, reception, *time, reports);
+  } else if (const Heard heard{*time, register_of(frame)};
+             is_believed(kind, heard, reception.station)) {
+    last_[kind] = heard;
   }
+  return true;
+}
+
+void AdsbReporter::take_position(const Context& context, const Reception& reception, WallTime time,
+                                 std::vector<AdsbReport>& reports) {
+  const Frame& frame = reception.frame;
+  const Kind kind = kind_of(frame);
   if (!adsb_position(frame)) {
     return;
   }
   const StationIndex station = context.sites().index_of(reception.station).value();
-  follow(kind, {*time, register_of(frame)}, context.network().stations[station].position);
+  follow(kind, {time, register_of(frame)}, context.network().stations[station].position);
   const std::optional<Geodetic> claimed =
-      cadence_.due(*time, airspace_) ? place(kind) : std::nullopt;
+      cadence_.due(time, airspace_) ? place(kind) : std::nullopt;
   if (!claimed) {
     return;
   }
   const Ecef position = to_ecef(*claimed);
   if ((position - context.sites()[station].position_ecef_m).norm() < kFarthestHeardM) {
-    reports.push_back(report(frame, *time, *claimed));
+    reports.push_back(report(frame, time, *claimed));
     reports.back().time_unchecked = context.clocks().is_utc_unchecked(station) ||
                                     context.clocks().utc_doubt(station) > kHarmlessDoubt;
     last_place_ = *claimed;
     airspace_ = airspace_at(position, context.sites());
-    cadence_.reported(*time);
+    cadence_.reported(time);
   }
 }
 

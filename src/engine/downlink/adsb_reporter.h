@@ -13,13 +13,16 @@
 
 namespace wam::engine {
 
-class AdsbReporter {
+class alignas(kCacheLineBytes) AdsbReporter {
  public:
   AdsbReporter() = default;  // Only to be loaded into.
   explicit AdsbReporter(Address address) : cadence_(address) {}
 
-  // A DF17 or 18 with sound parity.
-  void hear(const Context& context, const Reception& reception, std::vector<AdsbReport>& reports);
+  // A DF17 or 18 with sound parity. False if the frame's further receptions in this tick can add
+  // nothing.
+  bool hear(const Context& context, const Reception& reception, std::vector<AdsbReport>& reports);
+  // The one cache line that this usually needs.
+  [[nodiscard]] const void* memory_for(const Frame& frame) const;
   // Our own report, against which the next positions are checked.
   void note(const Report& report);
   // A track decodes a claim in the zone nearest itself, so it misjudges one from further away.
@@ -64,19 +67,21 @@ class AdsbReporter {
 
   [[nodiscard]] static Kind kind_of(const Frame& frame);
   [[nodiscard]] bool is_believed(Kind kind, const Heard& heard, StationId station);
+  void take_position(const Context& context, const Reception& reception, WallTime time,
+                     std::vector<AdsbReport>& reports);
   void follow(Kind parity, const Heard& heard, const Geodetic& station);
   [[nodiscard]] std::optional<Geodetic> place_of_pair(Kind parity) const;
   [[nodiscard]] std::optional<Geodetic> place(Kind parity) const;
   [[nodiscard]] AdsbReport report(const Frame& frame, WallTime time, const Geodetic& place) const;
   [[nodiscard]] AdsbVerdict check(const AdsbReport& report) const;
 
-  std::array<Heard, kOther> last_;
-  std::array<Alarm, kAdvisory - kStatus + 1> alarms_;
   // Whether the last position of each parity lay within reach of the one before it.
   std::array<bool, 2> in_step_{};
   Airspace airspace_ = Airspace::kTerminal;
   Cadence cadence_;
   WallTime leapt_;  // When one last did not.
+  std::array<Heard, kOther> last_;
+  std::array<Alarm, kAdvisory - kStatus + 1> alarms_;
   std::optional<Geodetic> last_place_;
   Ours ours_;
 };

@@ -1,6 +1,7 @@
 #include "engine/downlink/register_inbox.h"
 
 #include <algorithm>
+#include <cstring>
 #include <ranges>
 
 #include "engine/downlink/heard.h"
@@ -15,7 +16,6 @@ constexpr std::uint8_t kCallsignRegister = 0x20;
 constexpr Duration kOldestRegister = slot_length(Airspace::kEnRoute);
 // Real aircraft under many radars have sent up to 33 different frames in that time.
 constexpr std::size_t kMostReplies = 128;
-constexpr std::size_t kCopiesTimed = 4;  // So that one faulty station is in only half of the pairs.
 constexpr std::array kPlaces{&Registers::advisory, &Registers::vertical_intention,
                              &Registers::track_and_turn, &Registers::heading_and_speed};
 
@@ -47,17 +47,14 @@ void keep_threat(const RegisterBits& earlier, RegisterBits& coordination) {
 
 }  // namespace
 
-void RegisterInbox::hear(const Context& context, const Reception& reception) {
+bool RegisterInbox::hear(const Context& context, const Reception& reception) {
   const Frame& frame = reception.frame;
   const bool is_comm_b = may_have_data_parity(frame);
   const bool is_squitter = !is_comm_b && downlink_format(frame) != 16;
   if (frame.bytes[4] == (is_squitter ? kAdsbAdvisory : kAdvisoryRegister)) {
-    if (advisory(register_of(frame))) {
-      keep(context, reception, advisories_);
-    }
-  } else if (is_comm_b && frame.bytes[4] != kCallsignRegister) {
-    keep(context, reception, replies_);
+    return advisory(register_of(frame)) && keep(context, reception, advisories_);
   }
+  return is_comm_b && frame.bytes[4] != kCallsignRegister && keep(context, reception, replies_);
 }
 
 void RegisterInbox::add_copy(const Context& context, const Reception& reception, Reply& reply) {
@@ -77,48 +74,48 @@ void RegisterInbox::add_copy(const Context& context, const Reception& reception,
 }
 
 // Another aircraft on the address may be heard by too few stations to have a track.
-bool RegisterInbox::is_from_elsewhere(const Sites& sites, const Reply& reply,
-                                      const Report& report) {
+bool RegisterInbox::is_from_elsewhere(const Sites& sites, const Reply& reply, const Report& report,
+                                      const Ecef& ours) {
   constexpr double kFastMPerS = 350;
-  const double height_m = report.pressure_alt_ft.value_or(20'000) * kMetresPerFoot;
   const double doubt_m = report.pressure_alt_ft ? 1000 : 7000;
-  const Ecef ours = to_ecef({report.lat_e6 * 1e-6, report.lon_e6 * 1e-6, height_m});
-  const auto site = [&](const Copy& copy) {
-    const std::optional<StationIndex> index = sites.index_of(copy.station);
-    return index ? sites[*index].position_ecef_m : ours;
-  };
-  const auto range_m = [&](const Copy& copy) { return (site(copy) - ours).norm(); };
   const double slack_m =
       2 * (doubt_m + kFastMPerS * std::abs(to_seconds(report.time - reply.first_heard)));
+  std::array<Ecef, kCopiesTimed> site;
+  std::array<double, kCopiesTimed> range_m{};
   int against = 0;
-  for (auto one = reply.copies.begin(); one != reply.copies.end(); ++one) {
-    for (auto other = reply.copies.begin(); other != one; ++other) {
-      const double lag_m =
-          static_cast<double>((one->arrived - other->arrived) / 1ns) * kLightMetresPerNs;
+  for (std::size_t one = 0; one < reply.copies.size(); ++one) {
+    const std::optional<StationIndex> index = sites.index_of(reply.copies[one].station);
+    site[one] = index ? sites[*index].position_ecef_m : ours;
+    range_m[one] = (site[one] - ours).norm();
+    for (std::size_t other = 0; other < one; ++other) {
+      const Duration lag = reply.copies[one].arrived - reply.copies[other].arrived;
+      const double lag_m = static_cast<double>(lag / 1ns) * kLightMetresPerNs;
       // No place gives a longer lag, so those are two replies, as when a radar asks again.
-      if (std::abs(lag_m) < (site(*one) - site(*other)).norm() + slack_m) {
-        against += std::abs(range_m(*one) - range_m(*other) - lag_m) > slack_m ? 1 : -1;
+      if (std::abs(lag_m) < (site[one] - site[other]).norm() + slack_m) {
+        against += std::abs(range_m[one] - range_m[other] - lag_m) > slack_m ? 1 : -1;
       }
     }
   }
   return against > 0;
 }
 
-void RegisterInbox::keep(const Context& context, const Reception& reception,
+bool RegisterInbox::keep(const Context& context, const Reception& reception,
                          std::vector<Reply>& among) {
-  const auto same = std::ranges::find(among, reception.frame, &Reply::frame);
+  const auto same = std::ranges::find_if(among, [&](const Reply& reply) {
+    return std::memcmp(&reply.frame, &reception.frame, sizeof(Frame)) == 0;
+  });
   if (same != among.end()) {
     add_copy(context, reception, *same);
     if (same->first_from != reception.station) {
       same->confirmed = same->heard;
     }
     if (std::chrono::abs(context.tick().time - same->heard) < kCopiesComeWithin) {
-      return;
+      return same->copies.size() < kCopiesTimed || same->confirmed != same->heard;
     }
   }
   const std::optional<WallTime> heard = time_heard(context, reception);
   if (!heard) {
-    return;
+    return true;
   }
   const auto is_outdated = [&](const Reply& reply) {
     return std::chrono::abs(*heard - reply.heard) > kOldestRegister + kOldestReport;
@@ -128,7 +125,7 @@ void RegisterInbox::keep(const Context& context, const Reception& reception,
       same->heard = *heard;
       same->first_from = reception.station;
     }
-    return;
+    return true;
   }
   std::erase_if(among, is_outdated);
   if (among.size() >= kMostReplies) {
@@ -139,14 +136,20 @@ void RegisterInbox::keep(const Context& context, const Reception& reception,
                    .frame = reception.frame,
                    .first_heard = *heard});
   add_copy(context, reception, among.back());
+  return true;
 }
 
 void RegisterInbox::empty_into(const Sites& sites, Report& report) {
+  if (replies_.empty() && advisories_.empty()) {
+    return;
+  }
+  const double height_m = report.pressure_alt_ft.value_or(20'000) * kMetresPerFoot;
+  const Ecef ours = to_ecef({report.lat_e6 * 1e-6, report.lon_e6 * 1e-6, height_m});
   Registers found;
   const auto is_usable = [&](const Reply& reply) {
     const Duration age = report.time - reply.confirmed;
     return std::chrono::abs(age) <= kOldestRegister && !is_anothers(reply.frame, report, age) &&
-           !is_from_elsewhere(sites, reply, report);
+           !is_from_elsewhere(sites, reply, report, ours);
   };
   const auto take = [&](RegisterPlace place, const Register& heard, WallTime time) {
     WallTime& last = reported_.at(std::ranges::find(kPlaces, place) - kPlaces.begin());
@@ -156,8 +159,11 @@ void RegisterInbox::empty_into(const Sites& sites, Report& report) {
       last = time;
     }
   };
-  std::ranges::sort(replies_);
-  std::ranges::sort(advisories_);
+  const auto by_time = [](const Reply& reply) {
+    return std::tie(reply.confirmed, reply.heard, reply.first_from, reply.frame);
+  };
+  std::ranges::sort(replies_, {}, by_time);
+  std::ranges::sort(advisories_, {}, by_time);
   for (const Reply& reply : replies_ | std::views::filter(is_usable)) {
     const Register heard = aged(register_of(reply.frame), report.time - reply.confirmed);
     if (const RegisterPlace place = choose_register(heard, report, intention_)) {

@@ -45,7 +45,7 @@ class AddressTable {
   static constexpr std::size_t kSlotsForEach = 3;  // Five in six are then in their first place.
 
   struct alignas(kCacheLineBytes) Slot {
-    Value value{};
+    [[no_unique_address]] Value value{};  // The address may lie in its padding.
     Address address = kNone;
   };
   static_assert(sizeof(Slot) == kCacheLineBytes);
