@@ -14,7 +14,7 @@ endif()
 
 # The tests are some fifty programs, and a change to a low layer links them all again.
 find_program(MOLD ld.mold)
-if(MOLD)
+if(MOLD AND NOT CMAKE_CROSSCOMPILING)
   add_link_options(-fuse-ld=mold)
 endif()
 
