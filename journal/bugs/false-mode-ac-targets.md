@@ -102,4 +102,18 @@ So where no station reads a code of its own, the wait for a second reply now beg
 **A false velocity hid a held place.** In `formations` 2500134, at eea5dd99, a new track had hopped between wingmen, and so had half their speed. The place of a target shown 9 s before was brought forward by the mean of both velocities, and fell 700 m short.
 Its own line now counts too (`OnProbation.WhateverTheVelocity…`), for 0.05 point of Mode A/C delivery on that seed.
 
+**Two tracks changed places in a turn.** `formations` 2500034 failed in about a third of builds that differed only in the last digits of their errors, and in none of 14 runs with a few receptions dropped.
+Three jets, 100 m apart, turned at nearly 3 g. The leader's target was silent for 4.8 s, and a wingman's track, which had been withheld beside it, came upon the leader and was shown.
+It had leapt, so it got a new id, but that took over the old one's finished probation. And the rule on swerves needs a place where it was shown.
+A renamed id that was never shown now begins its probation again (`OnProbation.OrIfItWasWithheldBesideThatOneAndHasLeapt`).
+
+| rule | second targets, on a build that had two | Mode A/C delivered there | like aircraft under a slow radar: passes reported |
+|---|---|---|---|
+| None | 2 | 69.19% | 47.0% |
+| Until it is first shown, an id waits for any neighbour that has been silent for 3 s | 0 | 69.14% | 44.4% |
+| The same, for one that has been silent since before the id's last draft | 2 | 69.17% | 47.0% |
+| **Probation begins again** | 0 | 69.14% | 47.0% |
+
+**Wrong guess:** that the track had passed by its sharp place. Raising that limit from 4 to 5.6 m did not bring the second target out.
+
 **A squawk in doubt, or no code at all,** let three more young tracks of `formations` pass probation. [Both now wait](../sums-and-merges.md#what-new-seeds-showed).

@@ -163,6 +163,12 @@ void Probation::on_published(const Report& report) {
 
 void Probation::rename(const Target& from, const Target& to) {
   histories_.rename(from, to);
+  // One that was never shown has no place to swerve from, and may now be on a neighbour's aircraft.
+  if (History* history = histories_.find(to);
+      history != nullptr && history->published.last_report().ns == 0) {
+    history->passed = false;
+    history->reports = 0;
+  }
   places_.rename(from, to);
 }
 

@@ -31,7 +31,8 @@ class Probation {
   [[nodiscard]] bool is_due(const Report& report, Airspace airspace) const;
   void on_published(const Report& report);                       // Of any target.
   void forget(const Target& target) { places_.forget(target); }  // Its track has ended.
-  // The new id takes over the history and the place of the old, which must be ended.
+  // The new id takes over the history and the place of the old, which must be ended. One that
+  // was never published begins its probation again.
   void rename(const Target& from, const Target& to);
 
   void sweep(WallTime now);  // Call it about once a second.

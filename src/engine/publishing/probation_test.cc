@@ -147,6 +147,23 @@ TEST_F(OnProbation, OrForANeighbourThatFellSilentBeforeItCame) {
   EXPECT_TRUE(next(newcomer));
 }
 
+// It leaps beside a wingman, and so gets a new id.
+TEST_F(OnProbation, OrIfItWasWithheldBesideThatOneAndHasLeapt) {
+  establish();
+  Seen newcomer{.target = {TargetKind::kModeAc, 3}, .north_km = 0.29};
+  for (int report = 0; report < 4; ++report) {
+    EXPECT_FALSE(next(newcomer));
+    EXPECT_TRUE(next({}));
+  }
+  fall_silent(3s);
+  newcomer.north_km = 0.6;
+  for (int report = 0; report < 4; ++report) {
+    EXPECT_FALSE(next(newcomer));
+  }
+  EXPECT_TRUE(next({}));
+  EXPECT_TRUE(next(newcomer));
+}
+
 TEST_F(OnProbation, OneBesideAModeSAircraftWaitsToo) {
   leader.target.kind = TargetKind::kModeS;
   EXPECT_FALSE(next({}));
