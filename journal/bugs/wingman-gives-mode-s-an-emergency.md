@@ -27,7 +27,11 @@ Where neither of two ever answers alone, a false 7500 was in 844 of 877 reports.
 
 Dropping the hold-off altogether was considered, since the flag covers the doubt. But it would state a code that the replies themselves have explained away.
 
-**Outputs with no flag.** SBS, and feed protocols before 6, show an emergency with no squawk. To state the code would pass a guess for the address's own, and to leave out the emergency would hide a true one.
+**Outputs with no flag.** Feed protocols before 6 show an emergency with no squawk. To state the code would pass a guess for the address's own, and to leave out the emergency would hide a true one.
+
+SBS did the same at first, and now states the code, as 0.6.0 did. The two readers whose source I opened do not act on its emergency flag.
+readsb's `decodeSbsLine` tests the ident field in its place, and skips an empty squawk. `skies-adsb` names the squawk's field and not the flag's.
+So a true 7500 would have gone unseen. And a reader that does use the flag raises the false alarm with or without the code.
 A second SBS target in the Mode A/C block would carry the code honestly, but as a duplicate. CAT020 has the flag in its special field. Its V bit was left clear, because the manual tells readers that V marks a code that is no longer in force.
 
 **Cost.** A true change from 7500 or 7600 to 7700 waits for Mode S, or for the old code to expire. An emergency is shown either way.

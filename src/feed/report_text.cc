@@ -138,7 +138,8 @@ void append_sbs(const engine::Report& report, std::string& out, std::optional<Wa
   if (report.velocity && report.velocity->up_cm_per_s) {
     append_decimal({std::lround(*report.velocity->up_cm_per_s * 0.6 / kMetresPerFoot)}, out);
   }
-  put_squawk(out, engine::unconditional_squawk(report));
+  // Even an unchecked one, since common readers raise an emergency by the code and not the flag.
+  put_squawk(out, report.squawk);
   const bool is_mode_s = report.target.kind == engine::TargetKind::kModeS;
   put_flag(out, report.alert, is_mode_s);
   put_flag(out, !emergency_name(report).empty(), report.squawk.has_value());

@@ -152,10 +152,10 @@ TEST(Writer, SbsLeavesOutAReportThatItsUncheckedTimeCouldPut150MOff) {
   EXPECT_EQ(written({OutputFormat::kSbs}, {report}), "");
 }
 
-TEST(Writer, SbsFlagsAnEmergencyFromModeAAndStatesNoCodeForIt) {
+TEST(Writer, SbsStatesAnEmergencyFromModeAByItsCodeAndItsFlag) {
   engine::Report report = test_report();
   report.squawk_from_mode_a = true;
-  EXPECT_THAT(written({OutputFormat::kSbs}, {report}), ::testing::EndsWith(",1000,,0,-1,0,0\r\n"));
+  EXPECT_THAT(written({OutputFormat::kSbs}, {report}), ::testing::EndsWith(",7700,0,-1,0,0\r\n"));
 }
 
 TEST(Writer, SbsHasNoAltitudeThatIsStale) {
