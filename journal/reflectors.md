@@ -56,7 +56,6 @@ Draw 900800897, with no beacon and few aircraft, delivers 34 to 39% over six sli
 - [The silence of aircraft that four stations hear](bugs/low-echo-silences-low-aircraft.md). With no echo the second row has 7,005. Their paths are untested, and the fix cannot test them. In 2009100113 no reply can test the corner station, so half of the reports wait.
 - An echo that no reply or beacon shows still passes at its prior odds, and so does one that a lone aircraft is first heard by.
 - The clocks' own suspects have no ceiling.
-- Draw 3000000008: a low echo of 96 m begins at a shared site, and a Mode A/C aircraft gets a second target 180 m away, for five to seven reports, as in 0.6.0. It is not traced; Mode A/C tracks have no watch on steps.
 
 ## A step may be early
 

@@ -42,4 +42,18 @@ Twelve worlds of five `gnss` sites had no wrong report with one receiver a site,
 
 A Mode A/C plot takes the earliest reception of each site, so four sites no longer pass for eight stations that test each other.
 
-**Not done.** Receptions that a track gathers for itself in a crowd, and the tests of Mode A/C stamps, still count receivers. The gate does weigh their site's faults together.
+**Two ways round that rule** were found by draw 3000000008, in which an echo of 96 m began at a site of three receivers, and an aircraft had a second target 180 m away.
+
+- A lone group went from the blind search straight to the solver. So the receivers on slow links made a second plot of each reply, from four sites, and those fitted the echo.
+  The search now takes one partner from each site. The tests of stamps learn from plots, so they count sites too.
+- A track that gathered receptions from the pool counted receivers. It now takes one from each site.
+
+**Wrong guess:** that Mode A/C tracks needed a watch on steps, as Mode S tracks have.
+
+| 42 draws with shared sites, an airfield or a town | delivered | wrong reports |
+|---|---|---|
+| Before | 85.38% | 7 |
+| The search's twelve nearest receivers, less their mates | 85.02% | 0 |
+| **Its twelve nearest sites** | 85.20% | 0 |
+
+What is lost is on slow links, where four prompt sites used to pass for five stations. Networks with no shared site keep their reports' bytes.

@@ -13,4 +13,5 @@ The gate had the echo among its threats, but allowed it the 1% of a fault that h
 
 **Cost.** 0.14 point of delivery on 100 new odd networks. With all the other changes to the fit, `peak`, `peak-corridor` and `corridor-half` deliver no less than 0.5.0, on two new seeds each.
 
-**Test.** `OddNetworks.AnEchoThatNoReplyCanTestSpoilsFewReports`. It sums 20 slightly changed runs, of which four do have four in a row.
+**Test.** `KnownBug.AFaintEchoThatNoReplyCanTestSpoilsRunsOfReports`. Of 20 slightly changed runs, some still have four in a row, so the bug is open.
+Draw 2080000010 is of the same kind: an echo of 34 m, and an airliner far outside seven stations, whose reports state an error of 100 m and are up to 222 m off.

@@ -97,7 +97,9 @@ void BlindSearch::start(Burst& burst, std::uint32_t seed) {
       offers_[end] = {place, (burst.at_m(place) - own.at_m) * (1 / slowness_)};
     }
     const Site* site = burst[offers_[first].place].site;
-    if (site == own.site || burst.island_of(offers_[first].place) != island) {
+    // Receivers at one site would bear each other out, and crowd out the other sites.
+    if (site->place == own.site->place || burst.island_of(offers_[first].place) != island ||
+        std::ranges::find(partners_, site->place, &Partner::site) != partners_.end()) {
       continue;
     }
     const Eigen::Vector3d offset_m = site->position_ecef_m - origin;
@@ -107,7 +109,7 @@ void BlindSearch::start(Burst& burst, std::uint32_t seed) {
     }
     reached_m = baseline_m;
     partners_.push_back({axes_ * offset_m, std::span(offers_).subspan(first, end - first),
-                         burst.station_spacing_m(offers_[first].place)});
+                         burst.station_spacing_m(offers_[first].place), site->place});
     apart += stands_apart(partners_.back().spacing_m) ? 1 : 0;
   }
   // The nearest may all stand on the seed's airfield, and three of those give no guess.

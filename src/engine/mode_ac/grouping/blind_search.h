@@ -45,6 +45,7 @@ class BlindSearch {
     Eigen::Vector3d local_m;  // East, north and up from the seed's station.
     std::span<const Offer> offers;
     float spacing_m = 0;
+    StationIndex site = 0;  // As in Site::place.
   };
   struct Candidate {
     Eigen::Vector3d local_m;

@@ -32,11 +32,14 @@ Cues Detection::cues_at(const Ecef& about, const Context& context) const {
   Cues cues{about, first_odds};
   const Eigen::Matrix3d axes = rough_axes(about);
   const double height_m = vertical_at(about).height_m;
+  // Receivers at one site would bear each other out, so only one of them counts.
+  const auto site_of = [&](const Reception& one) {
+    return context.sites()[one.heard.station].place;
+  };
   for (const Reception& reception : receptions) {
     Cue cue =
         cue_of(timing_of(reception.heard, sent, Prior{about}, context), about, height_m, axes);
-    const auto first_there = std::ranges::find(receptions, reception.heard.station,
-                                               [](const auto& one) { return one.heard.station; });
+    const auto first_there = std::ranges::find(receptions, site_of(reception), site_of);
     cue.variance_m2 += square(kPathSigmaM);
     cue.worth_m = reception.worth_m;
     cue.station_bit = 1U << (first_there - receptions.begin());
