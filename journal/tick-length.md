@@ -49,3 +49,16 @@ and that outside the engine 0.77 and 0.67. The median age rose from 88 to 133 ms
 | The number of stations (kept) | Every node knows it, and it is what the saving follows. A large network with little traffic pays the age for nothing. |
 
 Retention had assumed the length. Its guard against a clock that jumps would have kept 1.8 times the history, and the warning of a full disk would have come at half the rate.
+
+## 50 ms from 120 stations
+
+The customer's peak has 220 stations, and had kept the short ticks. Outside the engine nearly all of its cost is for each tick. `peak-corridor` on three nodes, with a connection for each station, side by side on six crowded cores:
+
+| cores | own threads | stations | disks and packing | computing | etcd and the rest | all |
+|---|---|---|---|---|---|---|
+| 25 ms | 0.31 | 0.17 | 0.13 | 0.63 | 0.13 | 1.37 |
+| 50 ms | 0.24 | 0.12 | 0.07 | 0.60 | 0.12 | 1.15 |
+
+That is 0.84, as the earlier trials had shown, and those give the age: 25 ms more at the median. The saving shrinks with the stations, and at 120 it is about 0.04 core a node.
+
+`wam archive --keep` had the same guard against a jumping clock as retention, and had been missed. It kept 1.8 times its time.

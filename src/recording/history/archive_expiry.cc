@@ -4,6 +4,7 @@
 #include "recording/history/archive.h"
 #include "recording/history/replay.h"
 #include "recording/kept_settings.h"
+#include "recording/usual_tick.h"
 
 namespace wam::recording {
 namespace {
@@ -46,7 +47,7 @@ void raise_labels(FileSystem& files, const Path& folder, ArchiveLabel label, Tic
 }  // namespace
 
 TickNumber first_tick_within(History& history, Duration keep, const engine::Tick& end) {
-  const TickNumber fewest = keep / (engine::kTickLength * 9 / 8);
+  const TickNumber fewest = keep / (usual_tick_length(history.newest_settings().network) * 9 / 8);
   return end.number > fewest
              ? std::min(history.last_tick_before(end.time - keep) + 1, end.number - fewest)
              : 0;

@@ -4,6 +4,7 @@
 #include "recording/history/restore.h"
 #include "recording/history/test_folders.h"
 #include "recording/past_settings.h"
+#include "recording/usual_tick.h"
 #include "recording/whole_file.h"
 
 namespace wam::recording {
@@ -110,6 +111,21 @@ TEST_F(Archives, OneThatKeepsASetTimeLevelsOffAndIsWholeAtEveryMoment) {
   }
   EXPECT_EQ(replayed(open({"archive"}))[0], kKept + 1);
   EXPECT_EQ(restoring_cut(open({"archive"}), {}, 1, at(9000)).floors, (Floors{kKept, kKept}));
+}
+
+TEST_F(Archives, LongTicksAreKeptNoLongerThanShortOnes) {
+  Settings settings{.since = {1, 1}};
+  settings.network.stations.resize(kMostStationsForShortTicks + 1);
+  cuts.clear();
+  while (cuts.size() < 100) {
+    Cut cut = sample::cut_after(cuts.empty() ? nullptr : &cuts.back());
+    cut.tick.time = at(2 * cut.tick.number);
+    cuts.push_back(cut);
+  }
+  store("n1", cuts, 0);
+  store_checkpoint("n1", cuts[19], settings);
+  History history = open({"n1"});
+  EXPECT_EQ(first_tick_within(history, 2s, cuts.back().tick), 60U);
 }
 
 // Three spans, of which a short time to keep leaves only the last.
