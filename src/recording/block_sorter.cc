@@ -20,6 +20,8 @@ namespace {
 
 constexpr std::size_t kMostRecordBytes = 15;
 constexpr std::size_t kMostHeadBytes = 11;
+// Of where a section is being filled. The processor does not follow so many streams by itself.
+constexpr std::size_t kEntriesAhead = 8;
 
 template <class T>
 void make_room(std::vector<T>& all, std::size_t size) {
@@ -74,6 +76,17 @@ void BlockSorter::make_room_for(std::size_t more) {
   if (receptions_ + more > entries_.size()) {
     ensure(receptions_ + more <= low_bits(kMostIndexBits), "a block's receptions can be numbered");
     entries_.resize(receptions_ + more);
+  }
+}
+
+void BlockSorter::number_frames(std::span<Entry> piece) {
+  for (const Entry& entry : piece) {
+    frames_.expect_at(entry.frame);
+  }
+  for (const Unnumbered* one = unnumbered_.data(); Entry & entry : piece) {
+    entry.frame = frames_.number_at(entry.frame, one->frame, one->kind);
+    ++frames_.met()[entry.frame].tally;
+    ++one;
   }
 }
 
@@ -173,7 +186,7 @@ void BlockSorter::sort_into_sections(std::span<const PieceId> pieces) {
   const std::size_t frames = lay_out(section_frames_);
   const std::size_t entries = lay_out(section_entries_);
   make_room(sorted_frames_, frames);
-  make_room(sorted_entries_, entries);
+  make_room(sorted_entries_, entries + kEntriesAhead);
   make_room(sections_, kSectionCount * kMostHeadBytes + (frames + 1) * sizeof(Spelling) +
                            entries * kMostRecordBytes);
 
@@ -193,6 +206,7 @@ void BlockSorter::sort_into_sections(std::span<const PieceId> pieces) {
     const Piece piece = pieces_[id];
     for (const Entry entry : std::span(entries_).subspan(piece.first, piece.count)) {
       const Place& place = places_[entry.frame];
+      engine::prefetch_line(next[place.section] + kEntriesAhead);
       *next[place.section]++ = {runs_before + entry.run, place.frame, entry.measured};
       if (place.also_common || place.quiet_bits >= piece.quiet_bits) {
         *next[kCommon]++ = {runs_before + entry.run, place.common_frame, entry.measured};

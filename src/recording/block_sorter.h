@@ -52,6 +52,11 @@ class BlockSorter {
     std::uint32_t frame = 0;
     std::uint64_t measured = 0;  // From the lowest bit: offsets of arrival and delivery, signal.
   };
+  // Until it has its number, an entry holds its slot in the memory of frames.
+  struct Unnumbered {
+    sorted::Spelling frame;
+    std::uint64_t kind = 0;
+  };
   struct Run {
     std::int64_t arrival_ns = 0;
     std::int64_t delivered_ns = 0;
@@ -91,6 +96,7 @@ class BlockSorter {
   void expect(std::size_t receptions, std::size_t deliveries, std::size_t pieces);
   void begin(std::size_t least_frames = 0);
   void make_room_for(std::size_t more);
+  void number_frames(std::span<Entry> piece);
   void put_batches(std::span<const engine::Batch> batches, std::span<const PieceId> pieces,
                    const engine::BeaconSieve* beacons);
   void place_frames(const engine::BeaconSieve* beacons);
@@ -108,7 +114,8 @@ class BlockSorter {
   FrameMemory frames_;
   std::vector<Run> runs_;
   std::vector<Entry> entries_;
-  std::vector<Place> places_;  // By the frame's number in the block.
+  std::vector<Unnumbered> unnumbered_;  // Of the piece that is being added.
+  std::vector<Place> places_;           // By the frame's number in the block.
   Extents section_entries_;
   Extents section_frames_;
   std::vector<Entry> sorted_entries_;
@@ -126,6 +133,8 @@ template <class Next>
   const int delivery_grain_bits = header_.delivery_grain_bits();
   const auto first = static_cast<std::uint32_t>(receptions_);
   const auto first_run = static_cast<std::uint32_t>(runs_.size());
+  unnumbered_.resize(std::max(unnumbered_.size(), count));
+  Unnumbered* const unnumbered = unnumbered_.data();
   Survey survey = survey_;
   Run run;
   std::uint32_t runs = 0;
@@ -150,13 +159,13 @@ template <class Next>
     survey.deliveries += heard.delivered != last_delivered ? 1 : 0;
     last_delivered = heard.delivered;
     const auto period = engine::routing_period({.delivered = heard.delivered});
-    const std::uint32_t frame = frames_.number_of(
-        heard.frame, static_cast<std::uint64_t>(period) << 1 | (backlog ? 1U : 0U));
-    ++frames_.met()[frame].tally;
+    const std::uint64_t kind = static_cast<std::uint64_t>(period) << 1 | (backlog ? 1U : 0U);
+    unnumbered[place - first] = {heard.frame, kind};
     const std::uint64_t signal = static_cast<std::uint16_t>(heard.signal_centi_dbfs);
-    entries_[place] = {runs - 1, frame,
+    entries_[place] = {runs - 1, frames_.slot_of(heard.frame, kind),
                        offset | later << sorted::kOffsetBits | signal << kSignalAt};
   }
+  number_frames(std::span(entries_).subspan(first, count));
   survey_ = survey;
   receptions_ += count;
   pieces_.push_back({first, static_cast<std::uint32_t>(count), first_run, runs});

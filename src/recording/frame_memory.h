@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/prefetch.h"
 #include "recording/sorted_layout.h"
 
 namespace wam::recording {
@@ -30,10 +31,20 @@ class FrameMemory {
     met_.clear();
   }
 
-  // A new frame gets the next number, from 0.
-  [[nodiscard]] std::uint32_t number_of(sorted::Spelling frame, std::uint64_t kind) {
+  // A frame is numbered in three steps. Each has the memory fetched that the next needs, so take
+  // one step for many frames before the next. A new frame gets the next number, from 0.
+  [[nodiscard]] std::uint32_t slot_of(sorted::Spelling frame, std::uint64_t kind) const {
     const std::uint64_t mixed = frame.head ^ std::rotl(frame.tail + kind, 29);
-    std::uint32_t& slot = slots_[(mixed ^ mixed >> 32) * 0x9E3779B97F4A7C15 >> shift_];
+    const std::uint64_t place = (mixed ^ mixed >> 32) * 0x9E3779B97F4A7C15 >> shift_;
+    engine::prefetch_line(&slots_[place]);
+    return static_cast<std::uint32_t>(place);
+  }
+  void expect_at(std::uint32_t place) const {
+    engine::prefetch_line(met_.data() + std::min<std::size_t>(slots_[place], met_.size()));
+  }
+  [[nodiscard]] std::uint32_t number_at(std::uint32_t place, sorted::Spelling frame,
+                                        std::uint64_t kind) {
+    std::uint32_t& slot = slots_[place];
     if (slot == kNone || ((met_[slot].frame.head ^ frame.head) |
                           (met_[slot].frame.tail ^ frame.tail) | (met_[slot].kind ^ kind)) != 0)
         [[unlikely]] {

@@ -245,12 +245,22 @@ bool PackWriter::add(BlockId id, const Layout& layout) {
 [[gnu::flatten]] void PackWriter::put_frames() {
   spelled_.resize(std::max(spelled_.size(), block_frames_.size() * sizeof(Spelling)));
   std::uint8_t* to = spelled_.data();
+  slots_.clear();
+  for (std::uint32_t section = 0; section < sections_.size(); ++section) {
+    for (std::uint32_t left = sections_[section].head.frames; left > 0; --left) {
+      slots_.push_back(frames_.slot_of(block_frames_[slots_.size()], section));
+    }
+  }
+  for (const std::uint32_t slot : slots_) {
+    frames_.expect_at(slot);
+  }
   auto frame = block_frames_.begin();
+  auto slot = slots_.begin();
   for (std::uint32_t section = 0; section < sections_.size(); ++section) {
     std::uint32_t& known = spelled_out_[section];
     for (const auto end = frame + sections_[section].head.frames; frame != end; ++frame) {
       const std::size_t next = frames_.met().size();
-      const std::uint32_t number = frames_.number_of(*frame, section);
+      const std::uint32_t number = frames_.number_at(*slot++, *frame, section);
       FrameMemory::Met& met = frames_.met()[number];
       streams_[kRepeats].varint(number == next ? 0 : known - met.tally);
       if (number == next) {

@@ -80,7 +80,8 @@ class PackWriter {
   packed::LinkMemory links_;
   FrameMemory frames_;                      // Their tallies are their numbers in their sections.
   std::vector<std::uint32_t> spelled_out_;  // How many frames of each section have been.
-  std::vector<sorted::Section> sections_;   // These three are of one block.
+  std::vector<sorted::Section> sections_;   // These four are of one block.
+  std::vector<std::uint32_t> slots_;
   std::vector<sorted::Spelling> block_frames_;
   Bytes spelled_;
 };
