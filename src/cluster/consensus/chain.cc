@@ -60,8 +60,14 @@ Position Chain::top_position() const {
 }
 
 const Chain::Link* Chain::at(TickNumber tick) const {
-  const auto found = links_.find(tick);
-  return tick >= linked_from_ && found != links_.end() ? &found->second : nullptr;
+  // Every event asks for the newest few, and the way down the tree is not in the cache.
+  constexpr TickNumber kNearTheTop = 8;
+  if (links_.empty() || tick < linked_from_ || tick > links_.rbegin()->first) {
+    return nullptr;
+  }
+  const TickNumber below = links_.rbegin()->first - tick;
+  return below < kNearTheTop ? &std::next(links_.rbegin(), static_cast<int>(below))->second
+                             : &links_.at(tick);
 }
 
 bool Chain::holds(TickNumber tick, Digest hash) const {
@@ -134,11 +140,14 @@ const recording::Upgrade* Chain::newest_upgrade() const {
 
 void Chain::forget_before(TickNumber tick) {
   tick = std::min(tick, top_position().tick);
+  linked_from_ = std::max(linked_from_, tick);
+  if (links_.empty() || links_.begin()->first >= tick) {
+    return;
+  }
   links_.erase(links_.begin(), links_.lower_bound(tick));
   unsynced_.erase(unsynced_.begin(), unsynced_.lower_bound(tick));
   with_skips_.erase(with_skips_.begin(), with_skips_.lower_bound(tick));
   with_upgrade_.erase(with_upgrade_.begin(), with_upgrade_.lower_bound(tick));
-  linked_from_ = std::max(linked_from_, tick);
 }
 
 }  // namespace wam::cluster
