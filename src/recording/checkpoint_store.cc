@@ -1,5 +1,6 @@
 #include "recording/checkpoint_store.h"
 
+#include <deque>
 #include <utility>
 
 #include "recording/compression.h"
@@ -10,19 +11,35 @@ namespace {
 
 constexpr std::size_t kMaxCheckpointBytes = std::size_t{1} << 31;
 
-// A buffer that doubled as it grew would touch twice the memory, all of it fresh.
-Bytes encode_in_one_buffer(const Checkpoint& checkpoint) {
-  constexpr std::size_t kOtherBytes = 4 << 20;  // Mostly the settings.
-  std::size_t size = kOtherBytes + checkpoint.calibrator.size() + checkpoint.publisher.size();
-  for (const auto* units : {&checkpoint.lanes, &checkpoint.tiles}) {
-    for (const SharedBytes& state : *units) {
-      size += state->size();
+// The encoding of a checkpoint, in which the states stay where they are. A copy of them all would
+// be a tenth of a node's memory.
+class Pieces {
+ public:
+  explicit Pieces(const Checkpoint& checkpoint) {
+    boost::pfr::for_each_field(checkpoint, [this](const auto& field) { this->put(field); });
+  }
+
+  [[nodiscard]] std::span<const ByteView> views() const { return views_; }
+
+ private:
+  template <class Small>
+  void put(const Small& value) {
+    views_.emplace_back(encoded_.emplace_back(serial::encode(value)));
+  }
+  void put(const Bytes& state) {
+    put(state.size());
+    views_.emplace_back(state);
+  }
+  void put(const std::vector<SharedBytes>& states) {
+    put(states.size());
+    for (const SharedBytes& state : states) {
+      put(*state);
     }
   }
-  serial::Writer writer(size);
-  writer.put(checkpoint);
-  return writer.take();
-}
+
+  std::deque<Bytes> encoded_;
+  std::vector<ByteView> views_;
+};
 
 }  // namespace
 
@@ -39,10 +56,12 @@ CheckpointStore::CheckpointStore(FileSystem& files, const Path& data_folder, OnR
 }
 
 void CheckpointStore::save(const Checkpoint& checkpoint) {
-  const Bytes payload = compress(encode_in_one_buffer(checkpoint), Redundancy::kRepeatedStretches);
+  Bytes file(kEnvelopeHeaderSize);
+  compress_onto(file, Pieces(checkpoint).views(), Redundancy::kRepeatedStretches);
+  file = close_envelope(kCheckpointFormat, std::move(file));
   const std::scoped_lock saving(saving_);
-  replace_file(files_, path(checkpoint.tick.number), kCheckpointFormat, payload);
-  const std::uint64_t size = payload.size() + kEnvelopeOverhead;
+  replace_file(files_, path(checkpoint.tick.number), file, Readers::kGroup);
+  const std::uint64_t size = file.size();
   const std::scoped_lock held(mutex_);
   bytes_ += size - std::exchange(sizes_[checkpoint.tick.number], size);
 }

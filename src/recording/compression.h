@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <span>
 
 #include "base/bytes.h"
 
@@ -12,6 +13,8 @@ namespace wam::recording {
 enum class Redundancy : bool { kRepeatedStretches, kCommonBytes };
 
 [[nodiscard]] Bytes compress(ByteView bytes, Redundancy redundancy);
+// The same for the pieces in a row, which are never joined in memory.
+void compress_onto(Bytes& output, std::span<const ByteView> pieces, Redundancy redundancy);
 
 // Safe on any bytes. Empty if they are malformed, or stand for more than `max_size`.
 [[nodiscard]] std::optional<Bytes> expand(ByteView compressed, std::size_t max_size);

@@ -13,9 +13,9 @@ namespace wam::cluster {
 
 class BlockCache {
  public:
-  // Six seconds of ten million receptions a second on eight nodes. Beyond it the oldest are read
-  // from a disk if needed.
-  static constexpr std::size_t kMostBytes = 512 << 20;
+  // Beyond these the oldest are read from a disk if needed, which usually has them in its cache.
+  static constexpr std::size_t kUsualBytes = 32 << 20;
+  static constexpr std::size_t kMostBytes = 512 << 20;  // Of those that live ticks may need.
 
   struct Part {
     SharedBytes traffic;
@@ -51,7 +51,7 @@ class BlockCache {
   }
 
   void expire(SteadyTime now) {
-    while (!added_.empty() && now - added_.front().first > kKept) {
+    while (!added_.empty() && now - added_.front().first > (bytes_ > kUsualBytes ? kLive : kKept)) {
       drop_oldest();
     }
   }
@@ -59,6 +59,7 @@ class BlockCache {
  private:
   // A catch-up starts at most one checkpoint back, so it seldom has to read a disk.
   static constexpr Duration kKept = 6s;
+  static constexpr Duration kLive = 3s;  // Twice the lag at which reports are worthless.
 
   using Key = std::pair<std::uint64_t, std::uint64_t>;
 

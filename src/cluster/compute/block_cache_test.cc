@@ -18,5 +18,18 @@ TEST(BlockCache, TheOldestMakeWayOnceItIsFull) {
   EXPECT_EQ(traffic.use_count(), 1);
 }
 
+TEST(BlockCache, MuchTrafficIsKeptOnlyWhileLiveTicksMayNeedIt) {
+  BlockCache cache;
+  for (std::uint64_t second = 1; second <= 6; ++second) {
+    cache.add({{{1, second}, share(Bytes(BlockCache::kUsualBytes / 2))}, ~LaneSet{}},
+              SteadyTime{} + static_cast<int>(second) * 1s);
+  }
+  cache.expire(SteadyTime{} + 6s);
+  EXPECT_FALSE(cache.find({1, 2}, {}));
+  EXPECT_TRUE(cache.find({1, 3}, {}));
+  cache.expire(SteadyTime{} + 10s);
+  EXPECT_TRUE(cache.find({1, 5}, {}));
+}
+
 }  // namespace
 }  // namespace wam::cluster

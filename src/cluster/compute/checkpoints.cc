@@ -12,6 +12,8 @@ namespace {
 using recording::kSaveEveryTicks;
 static_assert(kSaveEveryTicks % kCheckpointTicks == 0);
 
+constexpr Duration kCatchUpTakes = 2s;
+
 }  // namespace
 
 Checkpoints::Checkpoints(Mesh& mesh, Jobs& jobs, const Chain& chain, const ReportQueue& reports,
@@ -58,7 +60,21 @@ void Checkpoints::review() {
     discard();
   }
   adopt_what_is_covered();
-  last_known_ = newest_known();
+  if (const TickNumber newest = newest_known(); std::exchange(last_known_, newest) != newest) {
+    known_since_ = mesh_.now();
+  }
+}
+
+// The one before the newest is needed by what has just begun from it, and if the only voters that
+// have the newest are lost.
+TickNumber Checkpoints::oldest_in_use() const {
+  const TickNumber newest = newest_known();
+  const bool is_established =
+      newest == last_known_ && mesh_.now() - known_since_ > kCatchUpTakes &&
+      std::ranges::none_of(mesh_.peers(), [&](const Peer& peer) {
+        return peer.alive && peer.member.voter && peer.news.checkpoint.tick < newest;
+      });
+  return is_established ? newest : newest - std::min(newest, kCheckpointTicks);
 }
 
 std::optional<bool> Checkpoints::is_in_history(const CheckpointNews& news) const {

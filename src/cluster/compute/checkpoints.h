@@ -43,6 +43,8 @@ class Checkpoints {
   [[nodiscard]] TickNumber newest_of_any_engine() const { return newest(false); }
   // The same, of those whose reports are all on a disk.
   [[nodiscard]] TickNumber newest_stored() const;
+  // Nothing is started from an earlier tick any more, so results and states up to it can go.
+  [[nodiscard]] TickNumber oldest_in_use() const;
   // None while it is in doubt. Before this engine has made any, the states are empty, and of the
   // tick before the engine's first.
   [[nodiscard]] std::optional<Source> source_of_newest() const;
@@ -85,6 +87,7 @@ class Checkpoints {
   TickNumber saved_tick_ = 0;
   bool saving_ = false;
   TickNumber last_known_ = 0;
+  SteadyTime known_since_;
 };
 
 }  // namespace wam::cluster
