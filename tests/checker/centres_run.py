@@ -32,7 +32,8 @@ class Run:
         self.options, self.hosts, self.beds = options, hosts, beds
         self.centres = [Injector(bed, options.seed) for bed in beds]
         self.ended = threading.Event()
-        self.stations = [row["id"] for row in layout.table(beds[0].record / "network/stations.csv")]
+        self.stations = [row["id"] for row in layout.table(beds[0].record / "network/stations.csv")
+                         if row.get("enabled") != "no"]
         holders = [("station", station) for station in self.stations]
         for role, name in [*holders, ("consumer", "main"), ("consumer", "standby")]:
             subprocess.run([options.wam, "issue", role, name, f"--out={self.bundle(name)}",

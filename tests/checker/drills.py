@@ -4,11 +4,12 @@ import contextlib
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Callable
 
 import fault_log
-from injector import Injector
+from injector import METERED_S, Injector
 from load import LEAD_NS
 from surveys import REVEALED_BY_TIMING, misdescribed
 
@@ -182,6 +183,16 @@ def overload(do: Injector) -> None:
     single_fault(do, do.draw.choice(("kill", "power-loss", "pause", "cut-off")), voters[0])
 
 
+def slow_survivor(do: Injector) -> None:
+    """One node has barely the processor time that it needs, and so hands stations to the third."""
+    (slow, lost, _), _ = do.settle()
+    with ThreadPoolExecutor(1) as pool:
+        starved = pool.submit(do.overload, do.draw.choice((0.7, 1)), 25, slow)
+        time.sleep(METERED_S + do.draw.choice((2, 8)))
+        do.crash(do.draw.choice(("kill", "power-loss", "empty-disk")), 12, lost)
+    starved.result()
+
+
 def amid_fits(do: Injector) -> None:
     """An edit starts a fit, which is in force within a second. Nodes fail meanwhile."""
     def fail() -> None:
@@ -297,6 +308,7 @@ DRILLS = {
     "tangle": Drill("abc", tangle),
     "flicker": Drill("abc", flicker),
     "overload": Drill("abc", overload),
+    "slow-survivor": Drill("abc", slow_survivor),
     "amid-fits": Drill("abc", amid_fits),
     "amid-ramp": Drill("abc", amid_ramp, as_traffic_begins=fail_as_traffic_begins),
     "fork": Drill("abcde", fork),

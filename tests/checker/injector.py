@@ -147,9 +147,9 @@ class Injector:
         with self.bed.network.dropping([path]), self.logged("one-way", name):
             yield
 
-    def overload(self, times: float, seconds: float) -> None:
-        """Leaves each node that many times less processor time than it has just used."""
-        groups = [machine.group() for machine in self.bed.members.values()]
+    def overload(self, times: float, seconds: float, *names: str) -> None:
+        """Leaves those nodes, or all, that many times less processor time than they just used."""
+        groups = [self.bed.members[name].group() for name in names or self.bed.members]
         before = group_cpu_s(groups)
         time.sleep(METERED_S)
         share = (group_cpu_s(groups) - before) / METERED_S / len(groups) / times

@@ -67,5 +67,6 @@ def parser(description: str) -> argparse.ArgumentParser:
 
 def add_traffic_options(to: argparse.ArgumentParser) -> None:
     to.add_argument("--scenario", default="peak-corridor")
+    to.add_argument("--disabled-stations", type=int, default=0, help="to add to the description")
     to.add_argument("--seed", type=int, required=True)
     to.add_argument("--seconds", type=int, required=True)

@@ -5,6 +5,7 @@ Each machine is a network namespace. Those, and the means to harm a machine, are
 
 import argparse
 import contextlib
+import csv
 import json
 import subprocess
 import time
@@ -25,6 +26,19 @@ class Trouble(Exception):
     """The cluster did not do what its operator was told to expect."""
 
 
+def list_disabled_stations(path: Path, count: int) -> None:
+    """They make a network large, and so its ticks long, with no more traffic."""
+    rows = [row | {"enabled": "yes"} for row in layout.table(path)]
+    last_id = max(int(row["id"]) for row in rows)
+    rows += [rows[0] | {"id": str(last_id + number), "name": f"disabled-{number}", "enabled": "no",
+                        "lat": str(float(rows[0]["lat"]) + number / 100)}
+             for number in range(1, count + 1)]
+    with open(path, "w", newline="", encoding="utf-8") as file:
+        writer = csv.DictWriter(file, rows[0], lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(rows)
+
+
 class Testbed(contextlib.ExitStack):
     """Ends by killing every node, so that nothing is saved by a clean shutdown."""
 
@@ -43,6 +57,8 @@ class Testbed(contextlib.ExitStack):
         network = self.record / "network"
         subprocess.run([self.wam, "sim", options.scenario, f"--seed={options.seed}", "--seconds=0",
                         "--out", network], check=True)
+        if options.disabled_stations:
+            list_disabled_stations(network / "stations.csv", options.disabled_stations)
         self.data.mkdir()
         places = [f"--node={self.place(name, number)}"
                   for number, name in enumerate(self.zones, hosts_taken + 1)]
