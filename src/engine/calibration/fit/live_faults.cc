@@ -143,6 +143,17 @@ std::vector<Branch> with_benefit(const Candidate& candidate, const Adjustment& a
   return branches;
 }
 
+// A large region adopts no such fault: the biases and the map of echoes have taken it up. Dozens of
+// candidates explain each one, and as likely faults they would all widen the same fixes.
+void hold_the_faint(double all_odds, std::vector<Branch>& branches) {
+  constexpr double kFaintM = 25;
+  for (Branch& branch : branches) {
+    if (branch.mean_m.norm() < kFaintM && branch.spread_m.norm() < kFaintM) {
+      branch.log_odds = std::min(branch.log_odds, quick_log(kMostForFaint * all_odds));
+    }
+  }
+}
+
 void add_live(const Candidate& candidate, double all_odds, const Weighing& weighing,
               const std::vector<int>& columns, const Adjustment& adjustment, RegionDoubts& doubts) {
   std::vector<Branch> branches = with_benefit(candidate, adjustment);
@@ -153,6 +164,9 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
   });
   if (branches.empty()) {
     return;
+  }
+  if (adjustment.evidence().is_large() && !candidate.instead_of && !candidate.fault.is_random()) {
+    hold_the_faint(all_odds, branches);
   }
   const auto stations = std::ssize(doubts.stations);
   if (candidate.cross.empty() && !candidate.instead_of &&
