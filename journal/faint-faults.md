@@ -28,4 +28,15 @@ Fewer false changes also mean fewer fits: on `dense-radio` 14 ms a second for 30
 
 **Only in large regions.** In small ones, A gained 0.2 point on really built networks. But a step of 90 ns was no longer followed in 2 s, and one of 66 draws had a wrong report.
 
-**The peak.** Its Mode S heights stay 0.6 point under 0.6.0's on seed 1, whatever the pace. All of that is low aircraft whose height ADS-B must confirm to 44 m. The map of heights lies 5 m higher there than 0.6.0's, within its stated 13 m.
+**The peak.** Its Mode S heights stay 0.6 point under 0.6.0's on seed 1, whatever the pace. All of that is low aircraft whose height ADS-B must confirm to 44 m. The map of heights lies 5 m higher there than 0.6.0's, within its stated 13 m. Seeds 2 and 3 lose 0.1 and gain 0.9.
+
+## The ellipse en route
+
+The false faults had covered for something. Without them `TheFitsRegionsDoNotDriftApart` held 93.99% for its 94, and en route 88 to 96%. That stayed with exact surveys and with no echoes, so it is the clocks, which have one beacon a second there.
+A constant 5 m² for each station had stood for it, where there are several regions.
+
+| five seeds of that world | in the ellipse, % | the peak: in the ellipse; Mode S heights, % |
+|---|---|---|
+| 5 m² | 91.9 to 96.6 | 98.2; 86.5 |
+| In its place, the clocks' error averaged over the evidence's span, in the fit's covariance | 93.4 to 97.8 | 99.2; **83.4** |
+| **In its place, 0.7 of a clock's own variance for 0.45** | 93.4 to 97.6 | 97.9; 86.5 |

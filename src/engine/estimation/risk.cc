@@ -22,6 +22,8 @@ constexpr double kAloftSigmas = 3;
 // Of a clock's own lasting variance. The fit's covariance has the rest, as the noise of its paths.
 // The trials are in journal/gate-on-risk.md.
 constexpr double kOwnShare = 0.45;
+// Among several regions a bias is moved after its fit, so that covariance stands for less.
+constexpr double kOwnShareAmidSeams = 0.7;
 // Faint echoes show in no clock, and in aircraft's residuals only as far as stations are to spare.
 // This is each station's variance by them, times that number.
 constexpr double kFaintEchoesM2 = 9;
@@ -171,8 +173,8 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   lasting_m2.topLeftCorner<3, 3>() =
       linear.gain.transpose().lazyProduct(exposure.covariance_m2.lazyProduct(linear.gain).eval());
   lasting_m2(3, 3) = exposure.map_m2;
-  const double own_share =
-      kOwnShare * std::max(std::popcount(fix.used) / kMostIndependentClocks, 1.0);
+  const double own_share = (exposure.has_seams ? kOwnShareAmidSeams : kOwnShare) *
+                           std::max(std::popcount(fix.used) / kMostIndependentClocks, 1.0);
   auto level_m2 = lasting_m2.topLeftCorner<2, 2>();
   for (Eigen::Index i = 0; i < std::ssize(timings); ++i) {
     const Timing& timing = timings[i];
