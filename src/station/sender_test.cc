@@ -26,9 +26,15 @@ TEST_F(Gateways, SendsOnceToTheFirstAndHoldsTheSecondReady) {
 // It would hang up.
 TEST_F(Gateways, TellsNoConditionToANodeThatRefusedTheOffers) {
   run(1s);
-  wires.on_sent = [](Line, const Bytes&) { ADD_FAILURE(); };
+  int uploads = 0;
+  wires.on_sent = [&](Line, const Bytes& message) {
+    EXPECT_TRUE(unpack<cluster::Upload>(cluster::kUploadFormat, message));
+    ++uploads;
+  };
   ASSERT_TRUE(sender->is_connected());
   sender->tell({.station = 7});
+  run(20ms);
+  EXPECT_GT(uploads, 0);
 }
 
 TEST_F(Gateways, SendsNothingTwiceWhileTheGatewaySaysThatItWaitsForTheCluster) {
