@@ -1,46 +1,38 @@
 #include "engine/estimation/fault_scales.h"
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
-#include <utility>
+#include <vector>
 
-namespace wam::engine {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "engine/estimation/fault_scales.cc"
+#include "engine/each_target.h"
+#include "engine/packs-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace wam::engine::HWY_NAMESPACE {
 namespace {
 
-// A fault cannot spoil a fix if its mean plus two deviations, and the fix's noise, are less than
-// this together. One that is less than the second never can.
-constexpr double kHarmlessWithNoiseM = 75;
-constexpr double kHarmlessM = 30;
+constexpr std::size_t kWidth = Doubles::kSize;
 
-constexpr int kWidth = Doubles::kSize;
+// What may be wrong with any one measurement, whatever is known of its source.
+struct Glitch {
+  double sigma_m;
+  double chance;
+};
+constexpr std::array<Glitch, 3> kGlitches{{{30, 2e-2}, {200, 1e-3}, {2000, 1e-4}}};
 
-// Four sizes are weighed side by side: of one fault, or of faults that each delay one station. A
-// fault's value has one number or three, and what follows from it is a sum of that many terms and
-// an offset.
+// Sizes are weighed side by side, whatever their faults. A fault's value has one number or three,
+// and what follows from it is a sum of that many terms and an offset.
 template <std::size_t Rows>
 using Column = std::array<Doubles, Rows>;
 template <std::size_t Rows, std::size_t Columns>
 using Matrix = std::array<Column<Columns>, Rows>;
 
-// Of `term(0)`, `term(1)` and so on.
-template <int Count>
-Doubles sum_of(const auto& term) {
-  return [&]<int... Each>(std::integer_sequence<int, Each...> /*all*/) {
-    return (... + term(Each));
-  }(std::make_integer_sequence<int, Count>());
-}
-
-template <int Count>
-auto each_of(const auto& value_at) {
-  return [&]<int... Each>(std::integer_sequence<int, Each...> /*all*/) {
-    return std::array<decltype(value_at(0)), Count>{value_at(Each)...};
-  }(std::make_integer_sequence<int, Count>());
-}
-
 template <int Numbers>
 struct Sizes {
   Doubles chance;
   Doubles untested;  // 1 or 0.
+  Doubles kind;      // Its FaultKind.
   Column<Numbers> mean_m;
   Matrix<Numbers, Numbers> spread_m;  // The value is the mean, plus this times normal numbers.
 
@@ -130,221 +122,301 @@ struct Test {
   }
 };
 
-// The terms of one fault's lateness lie side by side here: three slopes, and then the offset.
-struct SumsOfRows {
-  Column<4> visible;
-  Doubles pull;
-
-  SumsOfRows(const Lateness& lateness, const Residuals& residuals) {
-    const Doubles map_m = Doubles::at(lateness.map_m.data());
-    const Doubles by_map = residuals.height_weight * map_m;
-    visible = each_of<4>([&](int i) { return lateness.map_m[i] * by_map; });
-    pull = residuals.height_pull * map_m;
-    Column<4> moved{0, 0, by_map, 0};
-    for (const Lateness::Row& each : lateness.rows) {
-      const Doubles late_m = Doubles::at(each.late_m.data());
-      const Doubles weighted = residuals.weight[each.row] * late_m;
-      unrolled<4>([&](int i) {
-        moved[i] += residuals.slope(each.row, i) * late_m;
-        visible[i] += each.late_m[i] * weighted;
-      });
-      pull += residuals.pull[each.row] * late_m;
-    }
-    unrolled<4>([&](int k) {
-      const Doubles step =
-          sum_of<4>([&](int i) { return residuals.covariance_m2(i, k) * moved[i]; });
-      unrolled<4>([&](int i) { visible[i] -= moved[k][i] * step; });
-    });
-  }
-};
-
-template <int Numbers>
-Column<Numbers + 1> terms_in(const Doubles& side_by_side) {
-  return each_of<Numbers + 1>([&](int i) { return Doubles(side_by_side[i < Numbers ? i : 3]); });
+// 1 where `kinds` has that one, and otherwise 0.
+Doubles is(FaultKind kind, const Doubles& kinds) {
+  return if_less(square(kinds - static_cast<double>(kind)), 1, 1, 0);
 }
 
-template <int Numbers>
-Seen<Numbers> seen_in(const Lateness& lateness, const Residuals& residuals) {
-  const SumsOfRows sums(lateness, residuals);
-  return {each_of<Numbers + 1>(
-              [&](int i) { return terms_in<Numbers>(sums.visible[i < Numbers ? i : 3]); }),
-          terms_in<Numbers>(sums.pull)};
+void store(const StoryOf<Doubles>& some, std::size_t first, Stories& stories) {
+  each_field(some,
+             [&](const Doubles& field, int i) { store_narrowed(field, stories.field(i) + first); });
 }
 
-// A lane beyond the last repeats it.
+// The rows of `effect_m` are those of a story's mean. `seen_by(0)` gives a Seen for the stations
+// that were used, and `seen_by(1)` for all.
 template <int Numbers>
-Sizes<Numbers> side_by_side(std::span<const RegionDoubts::Size> some) {
-  const auto own =
-      each_of<kWidth>([&](int i) { return &some[std::min<std::size_t>(i, some.size() - 1)]; });
-  const auto each = [&](const auto& field) {
-    return Doubles::of([&](int lane) { return field(*own[lane]); });
+StoryOf<Doubles> story_of(const Sizes<Numbers>& sizes, const Matrix<4, Numbers + 1>& effect_m,
+                          const auto& seen_by, const LinearFix& fix, double harmless_m) {
+  const auto moved_m = each_of<4>([&](int i) { return sizes.at_mean(effect_m[i]); });
+  auto strewn_m = each_of<4>([&](int i) { return sizes.slopes(effect_m[i]); });
+  const auto product = [&](int i, int j, const Column<Numbers>& by) {
+    return sum_of<Numbers>([&](int k) { return strewn_m[i][k] * strewn_m[j][k] * by[k]; });
   };
-  Sizes<Numbers> sizes{each([](const auto& size) { return size.chance; }),
-                       each([](const auto& size) { return size.untested; })};
-  unrolled<Numbers>([&](int i) {
-    sizes.mean_m[i] = each([i](const auto& size) { return size.mean_m[i]; });
-    const auto row = each_of<3>(
-        [&](int j) { return each([=](const auto& size) { return size.spread_m(i, j); }); });
-    if constexpr (Numbers == 1) {
-      sizes.spread_m[i] = {sqrt(sum_of<3>([&](int j) { return square(row[j]); }))};
-    } else {
-      sizes.spread_m[i] = row;
-    }
+  const auto as_it_is = each_of<Numbers>([](int /*i*/) { return Doubles(1); });
+  StoryOf<Doubles> story{.allowed = if_less(0, sizes.untested, kWorstUntestedRisk, kWorstRisk),
+                         .lasting = if_less(FeltFaults::kLikely, sizes.chance, sizes.chance, 0),
+                         .mean_m = moved_m,
+                         .spread_m2 = each_of<4>([&](int i) { return product(i, i, as_it_is); }),
+                         .across_m2 = product(0, 1, as_it_is),
+                         .of_heights = 1 - is(FaultKind::kAltitude, sizes.kind)};
+  const Doubles reach_m = sqrt(sum_of<4>([&](int i) { return square(moved_m[i]); })) +
+                          2 * sqrt(sum_of<4>([&](int i) { return story.spread_m2[i]; }));
+  if (!any_less(harmless_m, reach_m)) {
+    return story;
+  }
+  Test<Numbers> test(seen_by(0), sizes);
+  // The stations that were left out may be just those that show the fault.
+  if (fix.all) {
+    Test<Numbers> with_all(seen_by(1), sizes);
+    with_all.fit += fix.evidence_for_all();
+    with_all.evidence += fix.evidence_for_all();
+    test.keep_the_likelier(with_all);
+  }
+  // An untested beacon spoils a whole cell. Where waiting is cheap or it is contested, it counts as
+  // off in the way that this fix sees least.
+  const Doubles of_beacon = sizes.untested * is(FaultKind::kBeaconPlace, sizes.kind);
+  if (fix.is_wary) {
+    test.evidence = if_less(of_beacon * test.evidence, 0, min(test.fit, 0), test.evidence);
+  }
+  const auto set = [&](Doubles& field, const Doubles& value) {
+    field = if_less(harmless_m, reach_m, value, field);
+  };
+  unrolled<4>([&](int i) {
+    strewn_m[i] = test.reduced(strewn_m[i]);
+    set(story.mean_m[i], moved_m[i] + sum_of<Numbers>([&](int k) {
+                           return strewn_m[i][k] * test.left[k] * test.gradient[k];
+                         }));
+    set(story.spread_m2[i], product(i, i, test.left));
   });
-  return sizes;
+  set(story.across_m2, product(0, 1, test.left));
+  const Doubles of_place = of_beacon + sizes.untested * is(FaultKind::kStationPlace, sizes.kind);
+  set(story.chance, min(sizes.chance * if_less(0, of_place, fix.suspicion, 1), 1));
+  set(story.evidence, test.evidence);
+  return story;
 }
 
-struct Scales {
-  const LinearFix& fix;
-  Stories& stories;
-  double harmless_m = std::max(kHarmlessWithNoiseM - stories.most_noise_m(), kHarmlessM);
+// What a fix makes of each fault's terms, whatever its size: the effect, and then a Seen for each
+// set of residuals.
+class FaultSums {
+ public:
+  FaultSums(const Latenesses& all, const LinearFix& fix, std::vector<double>& memory)
+      : all_(all), stride_((all.faults().size() / Latenesses::kWidth + 2) * Latenesses::kWidth) {
+    memory.resize(std::max(memory.size(), (kSeen + 2 * kSeenFields) * stride_));
+    fields_ = memory.data();
+    for (int set = 0; set < (fix.all ? 2 : 1); ++set) {
+      for (std::size_t first = 0; first < all.faults().size(); first += kWidth) {
+        sum(first, fix, set);
+      }
+    }
+  }
 
-  // The rows of `effect_m` are those of a story's mean. `seen_by` gives a Seen for some residuals.
-  template <int Numbers>
-  void add(const Sizes<Numbers>& sizes, const Matrix<4, Numbers + 1>& effect_m, const auto& seen_by,
-           int count, std::span<const Fault> faults) const {
-    const auto moved_m = each_of<4>([&](int i) { return sizes.at_mean(effect_m[i]); });
-    auto strewn_m = each_of<4>([&](int i) { return sizes.slopes(effect_m[i]); });
-    const auto product = [&](int i, int j, const Column<Numbers>& by) {
-      return sum_of<Numbers>([&](int k) { return strewn_m[i][k] * strewn_m[j][k] * by[k]; });
+  // For the pack of sizes that begins with that one. Their faults lie within one pack too.
+  void choose(std::size_t first_size) {
+    const hn::RebindToSigned<Doubles::Tag> tag;
+    const std::int64_t* const owners = all_.owners() + first_size;
+    first_ = static_cast<std::size_t>(*owners);
+    lanes_ = (hn::LoadU(tag, owners) - hn::Set(tag, *owners)) & hn::Set(tag, kWidth - 1);
+  }
+  [[nodiscard]] Matrix<4, 4> effect_m() const {
+    return each_of<4>([&](int i) { return each_of<4>([&](int j) { return chosen(4 * i + j); }); });
+  }
+  [[nodiscard]] Seen<3> seen(int set) const {
+    const int first = kSeen + set * kSeenFields;
+    return {each_of<4>([&](int i) {
+              return each_of<4>([&](int j) { return chosen(first + in_triangle(i, j)); });
+            }),
+            each_of<4>([&](int i) { return chosen(first + kPull + i); })};
+  }
+
+ private:
+  static constexpr int kSeen = 16;
+  static constexpr int kPull = 10;
+  static constexpr int kSeenFields = kPull + 4;
+
+  static constexpr int in_triangle(int i, int j) {
+    return i < j ? j * (j + 1) / 2 + i : i * (i + 1) / 2 + j;
+  }
+
+  [[nodiscard]] Doubles chosen(int field) const {
+    const Doubles all = Doubles::at(fields_ + field * stride_ + first_);
+    return Doubles(hn::TableLookupLanes(all.all, hn::IndicesFromVec(Doubles::Tag(), lanes_)));
+  }
+
+  [[nodiscard]] Column<4> late_m(std::size_t first, std::size_t row) const {
+    hn::Vec<Doubles::FloatTag> x;
+    hn::Vec<Doubles::FloatTag> y;
+    hn::Vec<Doubles::FloatTag> z;
+    hn::Vec<Doubles::FloatTag> offset;
+    hn::LoadInterleaved4(Doubles::FloatTag(),
+                         reinterpret_cast<const float*>(&all_.at(all_.place_of(first), row)), x, y,
+                         z, offset);
+    return {widened(x), widened(y), widened(z), widened(offset)};
+  }
+
+  // The map counts as one more measurement, of the height alone.
+  void sum(std::size_t first, const LinearFix& fix, int set) {
+    const Residuals& residuals = set == 0 ? fix.used : *fix.all;
+    const auto put = [&](int field, const Doubles& value) {
+      value.store(fields_ + field * stride_ + first);
     };
-    const auto as_it_is = each_of<Numbers>([](int /*i*/) { return Doubles(1); });
-    StoryOf<Doubles> story{.lasting = if_less(FeltFaults::kLikely, sizes.chance, sizes.chance, 0),
-                           .mean_m = moved_m,
-                           .spread_m2 = each_of<4>([&](int i) { return product(i, i, as_it_is); }),
-                           .across_m2 = product(0, 1, as_it_is)};
-    const Doubles reach_m = sqrt(sum_of<4>([&](int i) { return square(moved_m[i]); })) +
-                            2 * sqrt(sum_of<4>([&](int i) { return story.spread_m2[i]; }));
-    if (any_less(harmless_m, reach_m)) {
-      Test<Numbers> test(seen_by(fix.used), sizes);
-      // The stations that were left out may be just those that show the fault.
-      if (fix.all) {
-        Test<Numbers> with_all(seen_by(*fix.all), sizes);
-        with_all.fit += fix.evidence_for_all();
-        with_all.evidence += fix.evidence_for_all();
-        test.keep_the_likelier(with_all);
-      }
-      // An untested beacon spoils a whole cell. Where waiting is cheap or it is contested, it
-      // counts as off in the way that this fix sees least.
-      if (fix.is_wary && faults[0].kind == FaultKind::kBeaconPlace) {
-        test.evidence = if_less(sizes.untested * test.evidence, 0, min(test.fit, 0), test.evidence);
-      }
-      const auto set = [&](Doubles& field, const Doubles& value) {
-        field = if_less(harmless_m, reach_m, value, field);
-      };
+    const int seen = kSeen + set * kSeenFields;
+    const Column<4> map_m = late_m(first, all_.map_row());
+    Column<4> pull = each_of<4>([&](int i) { return residuals.height_pull * map_m[i]; });
+    Matrix<4, 4> moved{};  // By the unknown, and then the term.
+    Column<kPull> visible{};
+    const auto add_visible = [&](const Column<4>& terms, double weight) {
       unrolled<4>([&](int i) {
-        strewn_m[i] = test.reduced(strewn_m[i]);
-        set(story.mean_m[i], moved_m[i] + sum_of<Numbers>([&](int k) {
-                               return strewn_m[i][k] * test.left[k] * test.gradient[k];
-                             }));
-        set(story.spread_m2[i], product(i, i, test.left));
+        const Doubles weighted = weight * terms[i];
+        unrolled<4>([&](int j) {
+          if (j <= i) {
+            visible[in_triangle(i, j)] += weighted * terms[j];
+          }
+        });
       });
-      set(story.across_m2, product(0, 1, test.left));
-      const double suspicion = faults[0].dimensions() == 3 ? fix.suspicion : 1;
-      set(story.chance, min(sizes.chance * if_less(0, sizes.untested, suspicion, 1), 1));
-      set(story.evidence, test.evidence);
-      story.allowed = if_less(0, sizes.untested, kWorstUntestedRisk, kWorstRisk);
-    } else if (!any_less(0, story.lasting)) {
-      return;
-    }
-    stories.add(story, count, faults);
-  }
-
-  template <int Numbers>
-  void add_as(const Fault& fault, std::span<const RegionDoubts::Size> sizes,
-              const Lateness& lateness) const {
-    const Doubles map_m = Doubles::at(lateness.map_m.data());
-    auto moved_m = each_of<3>([&](int i) { return fix.height_gain[i] * map_m; });
-    for (const Lateness::Row& each : lateness.rows) {
-      unrolled<3>(
-          [&](int i) { moved_m[i] += fix.gain(each.row, i) * Doubles::at(each.late_m.data()); });
-    }
-    const auto effect_m =
-        each_of<4>([&](int i) { return terms_in<Numbers>(i < 3 ? moved_m[i] : map_m); });
-    for (std::size_t first = 0; first < sizes.size(); first += kWidth) {
-      add(side_by_side<Numbers>(sizes.subspan(first)), effect_m,
-          [&](const Residuals& residuals) { return seen_in<Numbers>(lateness, residuals); },
-          std::min(static_cast<int>(sizes.size() - first), kWidth), {&fault, 1});
-    }
-  }
-
-  void add(const Fault& fault, std::span<const RegionDoubts::Size> sizes,
-           const Lateness& lateness) const {
-    bool has_three = lateness.map_m[1] != 0 || lateness.map_m[2] != 0;
-    for (auto each = lateness.rows.begin(); !has_three && each != lateness.rows.end(); ++each) {
-      has_three = each->late_m[1] != 0 || each->late_m[2] != 0;
-    }
-    run_widest<kPackBytes>([&](auto /*bytes*/) {
-      has_three ? add_as<3>(fault, sizes, lateness) : add_as<1>(fault, sizes, lateness);
-    });
-  }
-
-  void add(std::span<const FeltFaults::Local> some) const {
-    const auto own =
-        each_of<kWidth>([&](int i) { return some[std::min<std::size_t>(i, some.size() - 1)]; });
-    const auto each = [&](const auto& field) {
-      return Doubles::of([&](int lane) { return field(*own[lane].size, own[lane].row); });
     };
-    Sizes<1> sizes{};
-    sizes.chance = each([](const auto& size, int) { return size.chance; });
-    sizes.untested = each([](const auto& size, int) { return size.untested; });
-    sizes.mean_m[0] = each([](const auto& size, int) { return size.mean_m; });
-    sizes.spread_m[0][0] = each([](const auto& size, int) { return size.sigma_m; });
-    const auto effect_m = each_of<4>([&](int i) {
-      return Column<2>{i < 3 ? each([&](const auto&, int row) { return fix.gain(row, i); }) : 0, 0};
-    });
-    const auto seen_by = [&](const Residuals& residuals) {
-      return Seen<1>{
-          {{{each([&](const auto&, int row) { return residuals.visible[row]; }), 0}, {0, 0}}},
-          {each([&](const auto&, int row) { return residuals.pull[row]; }), 0}};
-    };
-    add(sizes, effect_m, seen_by, std::min(static_cast<int>(some.size()), kWidth),
-        each_of<kWidth>([&](int lane) { return own[lane].size->fault; }));
-  }
-
-  void add(const Threat& threat) const {
-    Lateness lateness{.map_m = threat.map_m};
-    for (int row = 0; row < threat.mean_m.size(); ++row) {
-      const Eigen::RowVector4d late_m(threat.spread_m(row, 0), threat.spread_m(row, 1),
-                                      threat.spread_m(row, 2), threat.mean_m[row]);
-      if (!late_m.isZero(0)) {
-        lateness.rows.push_back({row, late_m});
+    add_visible(map_m, residuals.height_weight);
+    for (std::size_t row = 0; row < all_.map_row(); ++row) {
+      const auto at = static_cast<Eigen::Index>(row);
+      const Column<4> terms = late_m(first, row);
+      add_visible(terms, residuals.weight[at]);
+      unrolled<4>([&](int i) {
+        pull[i] += residuals.pull[at] * terms[i];
+        unrolled<4>([&](int k) { moved[k][i] += residuals.slope(at, k) * terms[i]; });
+      });
+    }
+    unrolled<4>([&](int i) {
+      put(seen + kPull + i, pull[i]);
+      if (set == 0) {
+        put(8 + i, sum_of<4>([&](int k) { return fix.timed_gain[k] * moved[k][i]; }));
+        put(12 + i, map_m[i]);
       }
-    }
-    boost::container::small_vector<RegionDoubts::Size, 8> sizes;
-    const FaultSize itself{.chance = threat.chance, .sigma_m = 1};
-    for (const FaultSize& size : threat.sizes.empty() ? std::span(&itself, 1) : threat.sizes) {
-      sizes.push_back({static_cast<float>(size.chance), threat.untested, Eigen::Vector3f::Zero(),
-                       static_cast<float>(size.sigma_m) * Eigen::Matrix3f::Identity()});
-    }
-    add(threat.fault, {sizes.data(), sizes.size()}, lateness);
+      moved[2][i] += residuals.height_weight * map_m[i];
+      const Column<4> step_m = each_of<4>([&](int k) {
+        return sum_of<4>([&](int l) { return residuals.covariance_m2(l, k) * moved[l][i]; });
+      });
+      if (set == 0) {
+        put(i, step_m[0]);
+        put(4 + i, step_m[1]);
+      }
+      unrolled<4>([&](int j) {
+        if (j <= i) {
+          put(seen + in_triangle(i, j), visible[in_triangle(i, j)] - sum_of<4>([&](int k) {
+                                          return moved[k][j] * step_m[k];
+                                        }));
+        }
+      });
+    });
   }
+
+  const Latenesses& all_;
+  std::size_t stride_;
+  double* fields_;
+  std::size_t first_ = 0;
+  hn::Vec<hn::RebindToSigned<Doubles::Tag>> lanes_;
 };
+
+[[gnu::flatten]] void weigh_listed(const Latenesses& all, const LinearFix& fix, double harmless_m,
+                                   Stories& stories) {
+  thread_local std::vector<double> memory;
+  FaultSums sums(all, fix, memory);
+  const std::size_t count = all.sizes().size();
+  const std::size_t first_story = stories.add(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    stories.faults()[first_story + i] = all.faults()[all.owners()[i]];
+  }
+  for (std::size_t first = 0; first < count; first += kWidth) {
+    const auto field = [&](int number) { return widened(all.sizes().at(first, number)); };
+    const Sizes<3> sizes{
+        field(Latenesses::kChance), field(Latenesses::kUntested), field(Latenesses::kKind),
+        each_of<3>([&](int i) { return field(Latenesses::kMean + i); }), each_of<3>([&](int i) {
+          return each_of<3>([&](int j) { return field(Latenesses::kSpread + 3 * j + i); });
+        })};
+    sums.choose(first);
+    const auto seen_by = [&](int set) { return sums.seen(set); };
+    store(story_of(sizes, sums.effect_m(), seen_by, fix, harmless_m), first_story + first, stories);
+  }
+}
+
+[[gnu::flatten]] void weigh_local(std::span<const FeltFaults::Local> all, const LinearFix& fix,
+                                  double harmless_m, Stories& stories) {
+  enum Field : std::uint8_t { kChance, kUntested, kMean, kSigma, kGain };
+  constexpr int kSeen = kGain + 3;
+  thread_local SideBySide<double, kSeen + 4> memory;
+  auto& records = memory;
+  records.clear();
+  const std::size_t first_story = stories.add(all.size());
+  const Residuals& second = fix.all ? *fix.all : fix.used;
+  for (const auto [size, row] : all) {
+    stories.faults()[first_story + records.size()] = size->fault;
+    records.push_back({size->chance, size->untested ? 1.0 : 0.0, size->mean_m, size->sigma_m,
+                       fix.gain(row, 0), fix.gain(row, 1), fix.gain(row, 2), fix.used.visible[row],
+                       fix.used.pull[row], second.visible[row], second.pull[row]});
+  }
+  for (std::size_t first = 0; first < all.size(); first += kWidth) {
+    const auto field = [&](int number) { return Doubles::at(records.at(first, number)); };
+    const Sizes<1> sizes{field(kChance),
+                         field(kUntested),
+                         static_cast<double>(FaultKind::kDelay),
+                         {field(kMean)},
+                         {{{field(kSigma)}}}};
+    const auto effect_m = each_of<4>([&](int i) {
+      return Column<2>{i < 3 ? field(kGain + i) : 0, 0};
+    });
+    const auto seen_by = [&](int set) {
+      return Seen<1>{{{{field(kSeen + 2 * set), 0}, {0, 0}}}, {field(kSeen + 2 * set + 1), 0}};
+    };
+    store(story_of(sizes, effect_m, seen_by, fix, harmless_m), first_story + first, stories);
+  }
+}
+
+[[gnu::flatten]] void weigh_measurements(std::span<const Measurement> all, Stories& stories) {
+  enum Field : std::uint8_t { kPull, kVisible, kEvidence, kOfHeights, kGain };
+  thread_local SideBySide<double, kGain + 3> memory;
+  auto& records = memory;
+  records.clear();
+  for (const auto& [fault, pull, visible, evidence, gain] : all) {
+    records.push_back({pull, visible, evidence, fault.kind == FaultKind::kAltitude ? 0.0 : 1.0,
+                       gain.x(), gain.y(), gain.z()});
+  }
+  for (const Glitch& glitch : kGlitches) {
+    const std::size_t first_story = stories.add(all.size());
+    for (std::size_t i = 0; i < all.size(); ++i) {
+      stories.faults()[first_story + i] = all[i].fault;
+    }
+    for (std::size_t first = 0; first < all.size(); first += kWidth) {
+      const auto field = [&](int number) { return Doubles::at(records.at(first, number)); };
+      const double size_m2 = glitch.sigma_m * glitch.sigma_m;
+      const Doubles sharpness = 1 + size_m2 * max(field(kVisible), 0);
+      const Doubles left_m2 = size_m2 / sharpness;
+      StoryOf<Doubles> story{.chance = glitch.chance,
+                             .evidence = field(kEvidence) + 0.5 * (square(field(kPull)) * left_m2 -
+                                                                   quick_log(sharpness)),
+                             .allowed = kWorstGlitchRisk,
+                             .across_m2 = left_m2 * field(kGain) * field(kGain + 1),
+                             .of_heights = field(kOfHeights)};
+      unrolled<3>([&](int i) {
+        story.mean_m[i] = field(kGain + i) * left_m2 * field(kPull);
+        story.spread_m2[i] = left_m2 * square(field(kGain + i));
+      });
+      store(story, first_story + first, stories);
+    }
+  }
+}
 
 }  // namespace
+}  // namespace wam::engine::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
 
-void weigh_faults(Exposure& exposure, const LinearFix& fix, Stories& stories) {
-  const Scales scales{fix, stories};
-  exposure.faults.select(fix.gain.rowwise().norm(), std::sqrt(1 + fix.height_gain.squaredNorm()),
-                         scales.harmless_m);
-  for (const Threat& threat : exposure.threats) {
-    scales.add(threat);
-  }
-  if (exposure.open_faults) {
-    exposure.open_faults(fix.gain, fix.height_gain, scales.harmless_m,
-                         [&](const Fault& fault, auto sizes, const Lateness& lateness) {
-                           scales.add(fault, sizes, lateness);
-                         });
-  }
-  run_widest<kPackBytes>([&, all = exposure.faults.local()](auto /*bytes*/) {
-    for (std::size_t first = 0; first < all.size(); first += kWidth) {
-      scales.add(all.subspan(first));
-    }
-  });
-  Lateness lateness;
-  while (const RegionDoubts::Live* const live = exposure.faults.next(lateness)) {
-    scales.add(live->fault, live->sizes, lateness);
-  }
+#if HWY_ONCE
+namespace wam::engine {
+
+HWY_EXPORT(weigh_listed);
+HWY_EXPORT(weigh_local);
+HWY_EXPORT(weigh_measurements);
+
+void weigh_faults(const Latenesses& all, const LinearFix& fix, double harmless_m,
+                  Stories& stories) {
+  WAM_WIDEST(weigh_listed)(all, fix, harmless_m, stories);
+}
+
+void weigh_faults(std::span<const FeltFaults::Local> all, const LinearFix& fix, double harmless_m,
+                  Stories& stories) {
+  WAM_WIDEST(weigh_local)(all, fix, harmless_m, stories);
+}
+
+void weigh_glitches(std::span<const Measurement> all, Stories& stories) {
+  WAM_WIDEST(weigh_measurements)(all, stories);
 }
 
 }  // namespace wam::engine
+#endif

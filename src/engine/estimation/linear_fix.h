@@ -3,6 +3,7 @@
 #pragma once
 
 #include <Eigen/Core>
+#include <boost/container/static_vector.hpp>
 #include <optional>
 #include <span>
 
@@ -16,6 +17,17 @@ constexpr double kCoarseHeightM = 300;
 // That a station which the solver left out had a glitch of just that size.
 constexpr double kLogChanceOfLeavingOut = -7;
 
+// One arrival, linear about a place and a send time.
+struct Ray {
+  Eigen::Vector4d row;  // Its slope by east, north, up and the send time.
+  double late_m;
+  double weight;  // Per square metre.
+};
+using Rays = boost::container::static_vector<Ray, kMostArrivals>;
+
+[[nodiscard]] Rays rays_to(const Ecef& place, double height_m, double sent_ns,
+                           std::span<const Timing> timings);
+
 // What the residuals of a fix can show, for one choice of weights. All is linear about the fix.
 struct Residuals {
   ByStation<1> weight;       // Per square metre.
@@ -26,9 +38,6 @@ struct Residuals {
   ByStation<4> slope;    // By east, north, up and the send time, times the weight.
   Eigen::Matrix4d covariance_m2 = Eigen::Matrix4d::Zero();
   double chi_square = 0;  // But for a constant.
-
-  // Moves the fix to where these weights put it.
-  void fit(const ByStation<4>& rows, const ByStation<1>& late_m);
 };
 
 struct LinearFix {
@@ -40,6 +49,7 @@ struct LinearFix {
   // Metres east and north, and in the height by timing alone, for each metre of lateness.
   ByStation<3> gain;
   Eigen::Vector3d height_gain;  // The same for the height that was given.
+  Eigen::Vector4d timed_gain;   // Turns a row of `used.slope` into the last of those.
   // The fit will soon have this aircraft's replies, or others tell against the sites.
   bool is_wary;
   double suspicion = 1;  // A factor on the chance of each untested place.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/container/static_vector.hpp>
 #include <cmath>
 
 #include "engine/calibration/sources/clock_errors.h"
@@ -22,7 +23,8 @@ constexpr double kAloftSigmas = 3;
 // Of a clock's own lasting variance. The fit's covariance has the rest, as the noise of its paths.
 // The trials are in journal/gate-on-risk.md.
 constexpr double kOwnShare = 0.45;
-// Among several regions a bias is moved after its fit, so that covariance stands for less.
+// Among several regions a bias is moved after its fit, to close the seams, so the fit's covariance
+// stands for less of it.
 constexpr double kOwnShareAmidSeams = 0.7;
 // Faint echoes show in no clock, and in aircraft's residuals only as far as stations are to spare.
 // This is each station's variance by them, times that number.
@@ -35,15 +37,14 @@ constexpr double kLocalAir = 20e-6;
 // Clocks share their beacons, so their errors average away over no more stations than this.
 constexpr double kMostIndependentClocks = 10;
 
-// What may be wrong with any one measurement, whatever is known of its source: an echo, or a fault
-// that has only just begun.
-struct Glitch {
-  double sigma_m;
-  double chance;
-};
-constexpr std::array<Glitch, 3> kGlitches{{{30, 2e-2}, {200, 1e-3}, {2000, 1e-4}}};
+// A fault cannot spoil a fix if its mean plus two deviations, and the fix's noise, are less than
+// this together. One that is less than the second never can.
+constexpr double kHarmlessWithNoiseM = 75;
+constexpr double kHarmlessM = 30;
+
 // An encoder's stuck line spoils every fix of its aircraft, and few stations may never show it.
-constexpr std::array<Glitch, 3> kFalseAltitudes{{{300, 2e-3}, {1000, 3e-3}, {5000, 2e-3}}};
+constexpr std::array<FaultSize, 3> kFalseAltitudes{
+    {{2e-3, 0, 300}, {3e-3, 0, 1000}, {2e-3, 0, 5000}}};
 constexpr int kSpareToTestAnAltitude = 4;
 // With two to spare, the aircraft's earlier fixes would have exposed about half of them.
 constexpr double kUnexposedShare = 0.5;
@@ -64,102 +65,115 @@ double suspicion_by_plots(std::span<const Threat> threats) {
   return chance / kModeAcOffsetChance;
 }
 
-// Four measurements side by side.
-struct Measurements {
-  std::array<Fault, Doubles::kSize> faults;
-  int count = 0;
-  Doubles pull;
-  Doubles visible;   // The information that the residuals hold about the error of each.
-  Doubles evidence;  // For the residuals with no glitch at all, against the solver's own account.
-  std::array<Doubles, 3> gain;
-};
-
-void add_glitches(const Measurements& some, Stories& stories) {
-  for (const Glitch& glitch : kGlitches) {
-    const Doubles sharpness = 1 + square(glitch.sigma_m) * max(some.visible, 0);
-    const Doubles left_m2 = square(glitch.sigma_m) / sharpness;
-    StoryOf<Doubles> story{
-        .chance = glitch.chance,
-        .evidence = some.evidence + 0.5 * (square(some.pull) * left_m2 - quick_log(sharpness)),
-        .allowed = kWorstGlitchRisk,
-        .across_m2 = left_m2 * some.gain[0] * some.gain[1]};
-    unrolled<3>([&](int i) {
-      story.mean_m[i] = some.gain[i] * left_m2 * some.pull;
-      story.spread_m2[i] = left_m2 * square(some.gain[i]);
-    });
-    if (stories.may_matter(story)) {
-      stories.add(story, some.count, some.faults);
+void add_glitches(const Fix& fix, const LinearFix& linear, std::span<const StationId> stations,
+                  bool mode_ac, Stories& stories) {
+  boost::container::static_vector<Measurement, 2 * kMostArrivals + 1> all;
+  const auto add = [&](const Residuals& residuals, double if_late, double if_early) {
+    for (int row = 0; row < std::ssize(stations); ++row) {
+      if (linear.used.weight[row] > 0) {
+        const double pull = residuals.pull[row];
+        all.push_back({{FaultKind::kScatter, stations[row]},
+                       pull,
+                       residuals.visible[row],
+                       pull < 0 ? if_early : if_late,
+                       linear.gain.row(row)});
+      }
     }
+  };
+  if (!mode_ac && fix.chi_square > kQuietChiSquare) {
+    const Residuals& used = linear.used;
+    add(used, 0, 0);
+    all.push_back({{FaultKind::kAltitude},
+                   used.height_pull,
+                   used.height_weight - square(used.height_weight) * used.covariance_m2(2, 2),
+                   0,
+                   linear.height_gain});
   }
-}
-
-void add_glitches(const LinearFix& linear, const Residuals& fix, double evidence,
-                  std::span<const StationId> stations, Stories& stories) {
-  std::array<int, kMostArrivals + Doubles::kSize> rows{};
-  int count = 0;
-  for (int row = 0; row < std::ssize(stations); ++row) {
-    rows[count] = row;
-    count += linear.used.weight[row] > 0 ? 1 : 0;
+  // Among few stations, the one that was left out may be sound, and the echo another's.
+  if (linear.all && fix.spare < kSpareToTellWhich) {
+    add(*linear.all, linear.evidence_for_all(), linear.evidence_for_all() + kLogEarlyShare);
   }
-  std::fill_n(&rows[count], Doubles::kSize, rows[0]);
-  run_widest<kPackBytes>([&](auto /*bytes*/) {
-    for (int first = 0; first < count; first += Doubles::kSize) {
-      const auto of = [&](const auto& values) {
-        return Doubles::of([&](int lane) { return values[rows[first + lane]]; });
-      };
-      Measurements some{
-          .count = std::min(count - first, Doubles::kSize),
-          .pull = of(fix.pull),
-          .visible = of(fix.visible),
-          .gain = {of(linear.gain.col(0)), of(linear.gain.col(1)), of(linear.gain.col(2))}};
-      some.evidence =
-          evidence + if_less(some.pull, 0, &fix != &linear.used ? kLogEarlyShare : 0, 0);
-      unrolled<Doubles::kSize>([&](int lane) {
-        some.faults[lane] = {FaultKind::kScatter, stations[rows[first + lane]]};
-      });
-      add_glitches(some, stories);
-    }
-  });
-}
-
-void add_glitch_of_altitude(const LinearFix& linear, Stories& stories) {
-  const Residuals& used = linear.used;
-  const Vector3d& gain = linear.height_gain;
-  run_widest<kPackBytes>([&](auto /*bytes*/) {
-    add_glitches(
-        {.faults = {{{FaultKind::kAltitude}}},
-         .count = 1,
-         .pull = used.height_pull,
-         .visible = used.height_weight - square(used.height_weight) * used.covariance_m2(2, 2),
-         .evidence = 0,
-         .gain = {gain.x(), gain.y(), gain.z()}},
-        stories);
-  });
+  if (!all.empty()) {
+    weigh_glitches({all.data(), all.size()}, stories);
+  }
 }
 
 // No residual can tell.
 void add_shift(const Fault& fault, double chance, double allowed, double off_m, Stories& stories) {
-  stories.add({.chance = chance, .allowed = allowed, .mean_m = {off_m, 0, 0, 0}}, 1, {&fault, 1});
+  stories.add({.chance = static_cast<float>(chance),
+               .allowed = static_cast<float>(allowed),
+               .mean_m = {static_cast<float>(off_m), 0, 0, 0},
+               .of_heights = fault.kind == FaultKind::kAltitude ? 0.0F : 1.0F},
+              fault);
+}
+
+void add_size(std::size_t number, double chance, bool untested, double sigma_m, Latenesses& all) {
+  const RegionDoubts::Size size{static_cast<float>(chance), untested, Eigen::Vector3f::Zero(),
+                                static_cast<float>(sigma_m) * Eigen::Matrix3f::Identity()};
+  all.add_sizes(number, {&size, 1});
 }
 
 // Near the stations' level, the slopes at the fix say nothing of the ranges from far above it. So
 // each size goes by the chord to a height that much greater.
-void add_false_altitudes(const Fix& fix, std::span<const Timing> timings,
-                         std::vector<Threat>& threats) {
+void add_false_altitudes(const Fix& fix, std::span<const Timing> timings, Latenesses& all) {
   const Vector3d up = rough_axes(fix.position_ecef_m).row(2);
-  for (const auto& [size_m, chance] : kFalseAltitudes) {
-    const double sigma_m = std::min(size_m, fix.altitude_doubt_m.value_or(size_m));
+  for (const FaultSize& size : kFalseAltitudes) {
+    const double sigma_m = std::min(size.sigma_m, fix.altitude_doubt_m.value_or(size.sigma_m));
     // Half of them are too high, if the aircraft has room to be so far below.
     const double room = std::clamp((fix.height.value_m - kLowestSeaM) / sigma_m, 0.0, 1.0);
-    const double share = sigma_m / size_m * (1 + room) / 2 * (fix.spare > 1 ? kUnexposedShare : 1);
-    Threat& threat = threats.emplace_back(Threat{{FaultKind::kAltitude}, share * chance, true});
-    threat.mean_m.setZero(std::ssize(timings));
-    threat.spread_m.setZero(std::ssize(timings), 3);
-    for (Eigen::Index i = 0; i < std::ssize(timings); ++i) {
-      const Vector3d away_m = fix.position_ecef_m - timings[i].station_ecef_m;
-      threat.spread_m(i, 0) = (away_m + sigma_m * up).norm() - away_m.norm();
+    const double share =
+        sigma_m / size.sigma_m * (1 + room) / 2 * (fix.spare > 1 ? kUnexposedShare : 1);
+    const std::size_t number = all.add({FaultKind::kAltitude});
+    add_size(number, share * size.chance, true, 1, all);
+    for (std::size_t row = 0; row < timings.size(); ++row) {
+      const Vector3d away_m = fix.position_ecef_m - timings[row].station_ecef_m;
+      all.at(all.place_of(number), row) =
+          quad_of({(away_m + sigma_m * up).norm() - away_m.norm(), 0, 0, 0});
     }
   }
+}
+
+void add_threat(const Threat& threat, Latenesses& all) {
+  const std::size_t number = all.add(threat.fault);
+  const std::size_t place = all.place_of(number);
+  for (int row = 0; row < threat.mean_m.size(); ++row) {
+    all.at(place, row) = quad_of({threat.spread_m(row, 0), threat.spread_m(row, 1),
+                                  threat.spread_m(row, 2), threat.mean_m[row]});
+  }
+  all.at(place, all.map_row()) = quad_of(threat.map_m);
+  const FaultSize itself{.chance = threat.chance, .sigma_m = 1};
+  for (const FaultSize& size : threat.sizes.empty() ? std::span(&itself, 1) : threat.sizes) {
+    add_size(number, size.chance, threat.untested, size.sigma_m, all);
+  }
+}
+
+// The region's faults come last, since they are still being fetched.
+[[gnu::flatten]] void add_faults(const Fix& fix, std::span<const Timing> timings,
+                                 const LinearFix& linear, double harmless_m, Exposure& exposure,
+                                 Stories& stories) {
+  thread_local Latenesses memory;
+  Latenesses& all = memory;
+  all.begin(timings.size());
+  for (const Threat& threat : exposure.threats) {
+    add_threat(threat, all);
+  }
+  if (!fix.height_is_own && fix.spare < kSpareToTestAnAltitude) {
+    add_false_altitudes(fix, timings, all);
+  }
+  if (exposure.open_faults) {
+    exposure.open_faults(linear.gain, linear.height_gain, harmless_m,
+                         [&](const Fault& fault, auto sizes, const Lateness& lateness) {
+                           const std::size_t number = all.add(fault);
+                           for (const auto& [row, late_m] : lateness.rows) {
+                             all.at(all.place_of(number), row) = quad_of(late_m);
+                           }
+                           all.at(all.place_of(number), all.map_row()) = quad_of(lateness.map_m);
+                           all.add_sizes(number, sizes);
+                         });
+  }
+  weigh_faults(exposure.faults.local(), linear, harmless_m, stories);
+  exposure.faults.add_to(all);
+  weigh_faults(all, linear, harmless_m, stories);
 }
 
 }  // namespace
@@ -170,12 +184,13 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   linear.suspicion = suspicion_by_plots(exposure.threats);
   linear.is_wary = linear.is_wary || exposure.is_contested;
   Matrix4d lasting_m2 = Matrix4d::Zero();  // Its rows are those of a story's mean.
-  lasting_m2.topLeftCorner<3, 3>() =
-      linear.gain.transpose().lazyProduct(exposure.covariance_m2.lazyProduct(linear.gain).eval());
+  lasting_m2.topLeftCorner<3, 3>() = exposure.lasting_m2(linear.gain);
   lasting_m2(3, 3) = exposure.map_m2;
   const double own_share = (exposure.has_seams ? kOwnShareAmidSeams : kOwnShare) *
                            std::max(std::popcount(fix.used) / kMostIndependentClocks, 1.0);
-  auto level_m2 = lasting_m2.topLeftCorner<2, 2>();
+  Eigen::Matrix2d level_m2 = lasting_m2.topLeftCorner<2, 2>();
+  Eigen::Matrix2d by_each_m2 = Eigen::Matrix2d::Zero();  // For a square metre at each station.
+  double most_timed_gain = 0;
   for (Eigen::Index i = 0; i < std::ssize(timings); ++i) {
     const Timing& timing = timings[i];
     const double lasting_ns2 =
@@ -185,7 +200,10 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
         std::max(lasting_ns2 * square(kLightMetresPerNs) - exposure.own_m2[i], 0.0);
     const double air_m2 =
         square(kLocalAir) * (fix.position_ecef_m - timing.station_ecef_m).squaredNorm();
-    level_m2 += (own_share * clock_m2 + air_m2) * gain * gain.transpose();
+    const Eigen::Matrix2d own_m2 = gain.lazyProduct(gain.transpose());
+    level_m2 += (own_share * clock_m2 + air_m2) * own_m2;
+    by_each_m2 += own_m2;
+    most_timed_gain = std::max(most_timed_gain, std::abs(linear.gain(i, 2)));
   }
   // The next fixes are solved at the same height, right or wrong.
   level_m2 += linear.by_height_m * linear.by_height_m.transpose();
@@ -194,22 +212,13 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   stories.begin(fix.covariance_m2, major_sigma_m(0.5 * (fix.covariance_m2 + level_m2)),
                 0.5 * fix.height.sigma_m);
   // For the ellipse only, since the stories have them as threats.
-  const auto aside = linear.gain.leftCols<2>();
-  level_m2 += kFaintEchoesM2 / std::clamp(fix.spare, 2, 6) * aside.transpose().lazyProduct(aside);
-  const double echo_m2 = square(kUnseenEchoSigmaM) * linear.gain.col(2).cwiseAbs2().maxCoeff();
+  level_m2 += kFaintEchoesM2 / std::clamp(fix.spare, 2, 6) * by_each_m2;
+  const double echo_m2 = square(kUnseenEchoSigmaM * most_timed_gain);
   lasting_m2(2, 2) += mode_ac ? 0 : echo_m2;
-  if (!fix.height_is_own && fix.spare < kSpareToTestAnAltitude) {
-    add_false_altitudes(fix, timings, exposure.threats);
-  }
-  weigh_faults(exposure, linear, stories);
-  if (!mode_ac && fix.chi_square > kQuietChiSquare) {
-    add_glitches(linear, linear.used, 0, stations, stories);
-    add_glitch_of_altitude(linear, stories);
-  }
-  // Among few stations, the one that was left out may be sound, and the echo another's.
-  if (linear.all && fix.spare < kSpareToTellWhich) {
-    add_glitches(linear, *linear.all, linear.evidence_for_all(), stations, stories);
-  }
+  const double harmless_m = std::max(kHarmlessWithNoiseM - stories.most_noise_m(), kHarmlessM);
+  exposure.faults.select(linear.gain, std::sqrt(1 + linear.height_gain.squaredNorm()), harmless_m);
+  add_glitches(fix, linear, stations, mode_ac, stories);
+  add_faults(fix, timings, linear, harmless_m, exposure, stories);
   // Of the many ways to leave out more stations than are then to spare, some fit by chance.
   if (fix.left_out > std::max(fix.spare, 1)) {
     add_shift({FaultKind::kScatter, stations[std::countr_one(fix.used)]}, 1, kWorstGlitchRisk,

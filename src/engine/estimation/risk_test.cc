@@ -1,13 +1,13 @@
 #include "engine/estimation/risk.h"
 
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 #include <numeric>
 #include <random>
 #include <vector>
 
 #include "engine/estimation/describe.h"
 #include "engine/solving/test_sky.h"
-#include "engine/wide.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -61,6 +61,19 @@ struct Heard {
   }
 };
 
+// Processors with narrower registers must give the same bits.
+void expect_in_any_width(const Heard& heard) {
+  const Risk wide = heard.fix().risk.value();
+  const std::int64_t supported = hwy::SupportedTargets();
+  for (const std::int64_t wider : {HWY_AVX3, HWY_AVX2, HWY_NEON}) {
+    hwy::SetSupportedTargetsForTest(supported & ~(2 * wider - 1));
+    const Risk narrow = heard.fix().risk.value();
+    hwy::SetSupportedTargetsForTest(0);
+    EXPECT_EQ(narrow.lasting_m2, wide.lasting_m2);
+    EXPECT_EQ(narrow.timed_height_m2, wide.timed_height_m2);
+  }
+}
+
 // Gives `region` a fault of the first station, drawn at random, and `heard` each size of it in
 // full.
 void draw_fault(std::mt19937& random, const Sight& sight, RegionDoubts& region, Heard& heard) {
@@ -97,7 +110,6 @@ void draw_fault(std::mt19937& random, const Sight& sight, RegionDoubts& region, 
                                       slopes * size.spread_m.cast<double>()});
   }
   region.add(live, columns, effects);
-  region.sort_local();
 }
 
 TEST(Risk, AFalseAltitudeThatFourStationsFitMovesNoFixThatPasses) {
@@ -139,10 +151,13 @@ TEST(Risk, TheFaultsThatAreBoundedAndPassedOverWouldHaveChangedNothing) {
     region->standings.resize(count, {0, true, true});
     region->covariance.resize((count + 2) * (count + 3) / 2);
     region->unknowns.resize(count + 2);
-    draw_fault(random,
-               {1, std::nullopt, away_m.normalized(),
-                bearing_of(sites[0].east_north * away_m.cast<float>()), SignalKind::kShort},
-               *region, in_full);
+    for (int faults = draw % 5 == 0 ? 30 : 1; faults > 0; --faults) {
+      draw_fault(random,
+                 {1, std::nullopt, away_m.normalized(),
+                  bearing_of(sites[0].east_north * away_m.cast<float>()), SignalKind::kShort},
+                 *region, in_full);
+    }
+    region->seal();
     Doubts(std::make_shared<Doubts::Regions>(1, Doubts::Region{region}),
            std::make_shared<std::vector<std::uint16_t>>(count))
         .expose(sites, bounded.stations, bounded.aircraft, SignalKind::kShort, bounded.exposure);
@@ -153,6 +168,7 @@ TEST(Risk, TheFaultsThatAreBoundedAndPassedOverWouldHaveChangedNothing) {
     ASSERT_TRUE(risk.lasting_m2.isApprox(expected.lasting_m2, 1e-4)) << draw;
     ASSERT_NEAR(risk.timed_height_m2, expected.timed_height_m2, 1e-4 * expected.timed_height_m2)
         << draw;
+    expect_in_any_width(bounded);
     in_doubt += risk.of_place ? 1 : 0;
   }
   EXPECT_GT(in_doubt, 25) << "the draws must have both outcomes";
@@ -165,13 +181,9 @@ TEST(Risk, ManyFaultsGiveTheSameBitsInRegistersOfAnyWidth) {
   for (int size_m = 0; size_m < 300; ++size_m) {
     heard.suspect(size_m < 10 ? 0.3 : 1e-3, size_m, 3 * size_m, true);
   }
-  const Risk wide = heard.fix().risk.value();
-  const int widest = std::exchange(widest_register_bytes, 16);
-  const Risk narrow = heard.fix().risk.value();
-  widest_register_bytes = widest;
-  EXPECT_EQ(narrow.lasting_m2, wide.lasting_m2);
-  EXPECT_EQ(narrow.timed_height_m2, wide.timed_height_m2);
-  EXPECT_GT(wide.lasting_m2.trace(), 2 * Heard(5).fix().risk.value().lasting_m2.trace());
+  expect_in_any_width(heard);
+  EXPECT_GT(heard.fix().risk.value().lasting_m2.trace(),
+            2 * Heard(5).fix().risk.value().lasting_m2.trace());
 }
 
 TEST(Risk, ALikelyFaultPutsInDoubtOnlyAFixThatCannotShowIt) {

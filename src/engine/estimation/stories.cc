@@ -3,16 +3,21 @@
 #include <Eigen/LU>
 #include <algorithm>
 
-#include "engine/calibration/fit/doubts.h"
+#include "engine/calibration/fit/region_doubts.h"
+#include "engine/solving/quad.h"
 #include "geo/maths.h"
 
-namespace wam::engine {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "engine/estimation/stories.cc"
+#include "engine/each_target.h"
+#include "engine/packs-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace wam::engine::HWY_NAMESPACE {
 namespace {
 
-// No report is made with more noise than this.
-constexpr double kMostNoiseM = 50;
-// A fix that is coarser than this counts for little in any position that is reported.
-constexpr double kCoarseM = 150;
+using enum Stories::Quantity;
+
 // An ellipse leaves a circle about as often as its major axis would with this share of the minor's
 // variance added.
 constexpr float kMinorShare = 0.6F;
@@ -33,55 +38,35 @@ Floats chance_of_miss(const Floats& mean_m, const Floats& variance_m2) {
 }
 
 // Several faults may be true at once. They compete for what the residuals add to their odds, and
-// one that explains those takes nothing else from the rest. Gives the share of its chance that each
-// keeps, and the odds that it gains, in a unit in which none overflows.
-std::pair<Floats, Floats> odds_of(const StoryOf<Floats>& some, float log_unit) {
-  const Floats ratio = quick_exp(some.evidence - if_less(0, some.evidence, log_unit, 0));
-  const Floats gained = some.chance * max(ratio - quick_exp(Floats(-log_unit)), 0);
-  return {if_less(0, some.evidence, 1, ratio), if_less(0, some.evidence, gained, 0)};
-}
+// one that explains those takes nothing else from the rest.
+struct Odds {
+  Floats left;    // The share of its chance that each keeps.
+  Floats gained;  // In a unit in which none overflows.
 
-}  // namespace
+  Odds(const StoryOf<Floats>& some, float log_unit) {
+    const Floats ratio = quick_exp(some.evidence - if_less(0, some.evidence, log_unit, 0));
+    left = if_less(0, some.evidence, 1, ratio);
+    gained = if_less(0, some.evidence, some.chance * max(ratio - quick_exp(-log_unit), 0), 0);
+  }
+};
 
-struct Stories::Miss {
+struct Miss {
   Floats mean_m;
   Floats spread_m2;
 };
 
-void Stories::begin(const Eigen::Matrix2d& fix_m2, double noise_m, double height_noise_m) {
-  const auto in_m2 = [](double sigma_m) {
-    return static_cast<float>(maths::square(std::min(sigma_m, kMostNoiseM)));
-  };
-  counts_ =
-      (Eigen::Matrix2d::Identity() + fix_m2 / maths::square(kCoarseM)).inverse().cast<float>();
-  noise_m2_ = {in_m2(noise_m), in_m2(height_noise_m), in_m2(kAltimeterSigmaM)};
-  most_noise_m2_ = std::ranges::max(noise_m2_);
-  count_ = 0;
-}
-
-void Stories::grow() {
-  const std::size_t room = 2 * room_ + 10 * std::size_t{Floats::kSize};
-  std::vector<float> fields(kAllFields * room);
-  for (std::size_t field = 0; field < kFields && count_ > 0; ++field) {
-    std::copy_n(&fields_[field * room_], count_, &fields[field * room]);
-  }
-  fields_ = std::move(fields);
-  faults_.resize(room_ = room);
-}
-
-StoryOf<Floats> Stories::pack_at(std::size_t first) const {
+StoryOf<Floats> pack_at(Stories& stories, std::size_t first) {
   StoryOf<Floats> some;
-  const float* from = &fields_[first];
-  each_field(some, [&](Floats& field) { field = Floats::at(std::exchange(from, from + room_)); });
+  each_field(some, [&](Floats& field, int i) { field = Floats::at(stories.field(i) + first); });
   return some;
 }
 
 // The promise of a report with a height is in three dimensions, and one fault moves all three.
-std::array<Stories::Miss, Stories::kQuantities> Stories::misses_of(
-    const StoryOf<Floats>& some) const {
-  const Floats a = counts_(0, 0);
-  const Floats b = counts_(0, 1);
-  const Floats c = counts_(1, 1);
+std::array<Miss, kQuantities> misses_of(const StoryOf<Floats>& some,
+                                        const Eigen::Matrix2f& counts) {
+  const Floats a = counts(0, 0);
+  const Floats b = counts(0, 1);
+  const Floats c = counts(1, 1);
   const auto& [east_m, north_m, timed_m, map_m] = some.mean_m;
   const auto& [east_m2, north_m2, timed_m2, map_m2] = some.spread_m2;
   const Floats first_east = a * east_m2 + b * some.across_m2;
@@ -97,84 +82,163 @@ std::array<Stories::Miss, Stories::kQuantities> Stories::misses_of(
            {sqrt(off_m2 + square(map_m)), level_m2 + map_m2}}};
 }
 
-Doubt Stories::chief_of(Quantity quantity, float log_unit, float odds) const {
-  const float* const chances = &fields_[(kFields + std::size_t{2} * quantity) * room_];
-  const auto part_of = [&](std::size_t i) { return chances[i] + chances[room_ + i] / odds; };
-  std::size_t chief = 0;
-  for (std::size_t i = 1; i < count_; ++i) {
-    chief = part_of(i) > part_of(chief) ? i : chief;
-  }
-  const StoryOf<Floats> story = pack_at(chief);
-  const Miss miss = misses_of(story).at(quantity);
-  const auto [left, gained] = odds_of(story, log_unit);
-  return {faults_[chief],
-          std::max<double>(sqrt(square(miss.mean_m) + miss.spread_m2)[0], kPromisedM),
-          (story.chance * left + gained / odds)[0]};
+// What all stories add up to.
+template <class Real>
+struct Totals {
+  Real odds = 0;
+  // For each quantity: by the chances that they keep, and by the odds that they gain.
+  std::array<Real, 2 * std::size_t{kQuantities}> risks{0, 0, 0, 0, 0, 0};
+  std::array<Real, 5> lasting_m2{0, 0, 0, 0, 0};  // As a story's spread, and then across.
+};
+
+void add_pack(Stories& stories, std::size_t first, float log_unit, const Floats& usual,
+              Totals<Floats>& totals) {
+  const StoryOf<Floats> some = pack_at(stories, first);
+  const Odds odds(some, log_unit);
+  totals.odds += odds.gained;
+  const auto misses = misses_of(some, stories.noise().counts);
+  const auto chance_of = [&](int i) {
+    return chance_of_miss(misses[i].mean_m, misses[i].spread_m2 + stories.noise().variance_m2[i]);
+  };
+  const Floats aside = chance_of(kPlace);
+  const Floats per_allowed = 1 / some.allowed;
+  unrolled<kQuantities>([&](int i) {
+    // What the place misses by itself is no fault of the height.
+    const Floats share =
+        per_allowed *
+        (i == kPlace ? max(aside - usual, 0) : max(chance_of(i) - aside, 0) * some.of_heights);
+    const std::array<Floats, 2> parts{some.chance * odds.left * share, odds.gained * share};
+    unrolled<2>([&](int part) {
+      totals.risks[2 * i + part] += parts[part];
+      parts[part].store(stories.field(kStoryFields + 2 * i + part) + first);
+    });
+  });
+  // Where the residuals tell for it, LastingError widens the ellipse by their misfit.
+  const Floats chance = some.lasting * odds.left;
+  const Floats likely = if_less(RegionDoubts::kLikely, chance, chance, 0);
+  unrolled<4>([&](int i) {
+    totals.lasting_m2[i] += likely * (square(some.mean_m[i]) + some.spread_m2[i]);
+  });
+  totals.lasting_m2[4] += likely * (some.mean_m[0] * some.mean_m[1] + some.across_m2);
 }
 
-Stories::Sum Stories::sum() {
-  Sum sum;
-  if (count_ == 0) {
-    return sum;
+using Parts = std::array<float, Stories::kWidth>;
+
+float total_of(const Parts& parts) {
+  const auto quad_at = [&](std::size_t first) {
+    return Quad{parts[first], parts[first + 1], parts[first + 2], parts[first + 3]};
+  };
+  return total((quad_at(0) + quad_at(4)) + (quad_at(8) + quad_at(12)));
+}
+
+Totals<float> totals_of(Stories& stories, float log_unit) {
+  const Floats usual = chance_of_miss(0, stories.noise().variance_m2[kPlace]);
+  Parts odds;
+  std::array<Parts, 2 * std::size_t{kQuantities}> risks;
+  std::array<Parts, 5> lasting_m2;
+  for (std::size_t part = 0; part < Stories::kWidth; part += Floats::kSize) {
+    Totals<Floats> own;
+    for (std::size_t first = part; first < stories.size(); first += Stories::kWidth) {
+      add_pack(stories, first, log_unit, usual, own);
+    }
+    own.odds.store(&odds[part]);
+    unrolled<risks.size()>([&](int i) { own.risks[i].store(&risks[i][part]); });
+    unrolled<lasting_m2.size()>([&](int i) { own.lasting_m2[i].store(&lasting_m2[i][part]); });
   }
-  run_widest<kPackBytes>([&](auto /*bytes*/) {
-    // Those after the last have no chance.
-    float* to = &fields_[count_];
-    const StoryOf<Floats> none;
-    each_field(none, [&](const Floats& field) { field.store(std::exchange(to, to + room_)); });
-    Floats(0).store(to);
-    Floats most = 0;
-    for (std::size_t first = 0; first < count_; first += Floats::kSize) {
-      most = max(most, Floats::at(&fields_[first]));
+  return {total_of(odds), each_of<risks.size()>([&](int i) { return total_of(risks[i]); }),
+          each_of<lasting_m2.size()>([&](int i) { return total_of(lasting_m2[i]); })};
+}
+
+Doubt chief_of(Stories& stories, Stories::Quantity quantity, float log_unit, float all_odds) {
+  const float* const kept = stories.field(kStoryFields + std::size_t{2} * quantity);
+  const float* const gained = stories.field(kStoryFields + std::size_t{2} * quantity + 1);
+  std::size_t chief = 0;
+  float most = 0;
+  for (std::size_t i = 0; i < stories.size(); ++i) {
+    const float part = kept[i] * all_odds + gained[i];
+    chief = part > most ? i : chief;
+    most = std::max(most, part);
+  }
+  const StoryOf<Floats> story = pack_at(stories, chief);
+  const Miss miss = misses_of(story, stories.noise().counts).at(quantity);
+  const Odds odds(story, log_unit);
+  return {stories.faults()[chief],
+          std::max<double>(sqrt(square(miss.mean_m) + miss.spread_m2).first(), Stories::kPromisedM),
+          (story.chance * odds.left + odds.gained / all_odds).first()};
+}
+
+[[gnu::flatten]] Stories::Sum sum_up(Stories& stories) {
+  // Those after the last have no chance.
+  const StoryOf<Floats> none;
+  each_field(none,
+             [&](const Floats& field, int i) { field.store(stories.field(i) + stories.size()); });
+  Floats most = 0;
+  for (std::size_t first = 0; first < stories.size(); first += Floats::kSize) {
+    most = max(most, Floats::at(stories.field(0) + first));
+  }
+  const float log_unit = hn::GetLane(hn::MaxOfLanes(Floats::Tag(), most.all));
+  const auto [odds, risks, lasting_m2] = totals_of(stories, log_unit);
+  const float all_odds = quick_exp(-log_unit).first() + odds;
+  Stories::Sum sum;
+  for (const Stories::Quantity each : {kPlace, kTimedHeight, kMap}) {
+    const std::size_t kept = std::size_t{2} * each;
+    if (risks[kept] + risks[kept + 1] / all_odds > 1) {
+      sum.doubts[each] = chief_of(stories, each, log_unit, all_odds);
     }
-    float log_unit = 0;
-    unrolled<Floats::kSize>([&](int i) { log_unit = std::max(log_unit, most[i]); });
-    const Floats usual = chance_of_miss(0, noise_m2_[kPlace]);
-    Floats odds = 0;
-    std::array<Floats, 2 * std::size_t{kQuantities}> risks{0, 0, 0, 0, 0, 0};
-    std::array<Floats, 5> lasting_m2{0, 0, 0, 0, 0};
-    for (std::size_t first = 0; first < count_; first += Floats::kSize) {
-      const StoryOf<Floats> some = pack_at(first);
-      const std::pair own = odds_of(some, log_unit);
-      const Floats& left = own.first;
-      const Floats& gained = own.second;
-      odds += gained;
-      const auto misses = misses_of(some);
-      const auto chance_of = [&](int i) {
-        return chance_of_miss(misses[i].mean_m, misses[i].spread_m2 + noise_m2_[i]);
-      };
-      const Floats aside = chance_of(kPlace);
-      const Floats per_allowed = 1 / some.allowed;
-      const Floats of_heights = Floats::at(&fields_[(kFields - 1) * room_ + first]) * per_allowed;
-      unrolled<kQuantities>([&](int i) {
-        // What the place misses by itself is no fault of the height.
-        const Floats share = i == kPlace ? max(aside - usual, 0) * per_allowed
-                                         : max(chance_of(i) - aside, 0) * of_heights;
-        const std::array parts{some.chance * left * share, gained * share};
-        unrolled<2>([&](int part) {
-          risks[2 * i + part] += parts[part];
-          parts[part].store(&fields_[(kFields + 2 * i + part) * room_ + first]);
-        });
-      });
-      // Where the residuals tell for it, LastingError widens the ellipse by their misfit.
-      const Floats likely =
-          if_less(FeltFaults::kLikely, some.lasting * left, some.lasting * left, 0);
-      unrolled<4>(
-          [&](int i) { lasting_m2[i] += likely * (square(some.mean_m[i]) + some.spread_m2[i]); });
-      lasting_m2[4] += likely * (some.mean_m[0] * some.mean_m[1] + some.across_m2);
-    }
-    const float all_odds = quick_exp(Floats(-log_unit))[0] + odds.sum();
-    for (const Quantity each : {kPlace, kTimedHeight, kMap}) {
-      const std::size_t kept = std::size_t{2} * each;
-      if (risks[kept].sum() + risks[kept + 1].sum() / all_odds > 1) {
-        sum.doubts[each] = chief_of(each, log_unit, all_odds);
-      }
-    }
-    sum.level_m2 << lasting_m2[0].sum(), lasting_m2[4].sum(), lasting_m2[4].sum(),
-        lasting_m2[1].sum();
-    sum.heights_m2 << lasting_m2[2].sum(), lasting_m2[3].sum();
-  });
+  }
+  sum.level_m2 << lasting_m2[0], lasting_m2[4], lasting_m2[4], lasting_m2[1];
+  sum.heights_m2 << lasting_m2[2], lasting_m2[3];
   return sum;
 }
 
+}  // namespace
+}  // namespace wam::engine::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace wam::engine {
+namespace {
+
+// No report is made with more noise than this.
+constexpr double kMostNoiseM = 50;
+// A fix that is coarser than this counts for little in any position that is reported.
+constexpr double kCoarseM = 150;
+
+}  // namespace
+
+HWY_EXPORT(sum_up);
+
+void Stories::begin(const Eigen::Matrix2d& fix_m2, double noise_m, double height_noise_m) {
+  const auto in_m2 = [](double sigma_m) {
+    return static_cast<float>(maths::square(std::min(sigma_m, kMostNoiseM)));
+  };
+  noise_ = {
+      (Eigen::Matrix2d::Identity() + fix_m2 / maths::square(kCoarseM)).inverse().cast<float>(),
+      {in_m2(noise_m), in_m2(height_noise_m), in_m2(kAltimeterSigmaM)}};
+  count_ = 0;
+}
+
+double Stories::most_noise_m() const {
+  return std::sqrt(double{std::ranges::max(noise_.variance_m2)});
+}
+
+void Stories::add(const StoryOf<float>& story, const Fault& fault) {
+  const std::size_t number = add(1);
+  each_field(story, [&](float value, int i) { field(i)[number] = value; });
+  faults_[number] = fault;
+}
+
+void Stories::grow() {
+  const std::size_t room = 2 * room_ + 5 * kWidth;
+  std::vector<float> fields((kStoryFields + 2 * std::size_t{kQuantities}) * room);
+  for (std::size_t i = 0; i < kStoryFields && count_ > 0; ++i) {
+    std::copy_n(field(i), count_, &fields[i * room]);
+  }
+  fields_ = std::move(fields);
+  faults_.resize(room_ = room);
+}
+
+Stories::Sum Stories::sum() { return count_ == 0 ? Sum{} : WAM_WIDEST(sum_up)(*this); }
+
 }  // namespace wam::engine
+#endif

@@ -4,14 +4,12 @@
 #include <Eigen/Core>
 #include <array>
 #include <cstdint>
-#include <cstring>
 #include <optional>
 #include <span>
-#include <utility>
 #include <vector>
 
-#include "engine/packs.h"
 #include "engine/solving/solver.h"
+#include "engine/wide.h"
 
 namespace wam::engine {
 
@@ -32,8 +30,23 @@ struct StoryOf {
   // How far the fix is off: east, north, in its timed height, and in the map's.
   std::array<Real, 4> mean_m{0, 0, 0, 0};
   std::array<Real, 4> spread_m2{0, 0, 0, 0};
-  Real across_m2 = 0;  // Between east and north.
+  Real across_m2 = 0;   // Between east and north.
+  Real of_heights = 1;  // 0 if the timing and the map are right.
 };
+
+constexpr std::size_t kStoryFields = sizeof(StoryOf<float>) / sizeof(float);
+
+// With each field and its number. The evidence is the first.
+void each_field(auto& story, const auto& visit) {
+  visit(story.evidence, 0);
+  visit(story.chance, 1);
+  visit(story.allowed, 2);
+  visit(story.lasting, 3);
+  unrolled<4>([&](int i) { visit(story.mean_m[i], 4 + i); });
+  unrolled<4>([&](int i) { visit(story.spread_m2[i], 8 + i); });
+  visit(story.across_m2, 12);
+  visit(story.of_heights, 13);
+}
 
 // Gathers the stories of one fix, and then weighs them all at once. It keeps its memory for the
 // next.
@@ -50,69 +63,42 @@ class Stories {
     Eigen::Vector2d heights_m2 = Eigen::Vector2d::Zero();
   };
 
+  // How noise bears on them.
+  struct Noise {
+    Eigen::Matrix2f counts;  // How much of the fix's error a track that can be reported takes on.
+    std::array<float, kQuantities> variance_m2{};
+  };
+
+  // The most in a pack. Sums are kept in so many parts, whatever the width of the registers.
+  static constexpr std::size_t kWidth = 16;
+
   void begin(const Eigen::Matrix2d& fix_m2, double noise_m, double height_noise_m);
 
-  // The first `count`, which are of one fault, or of one each.
-  void add(const StoryOf<Doubles>& some, int count, std::span<const Fault> faults) {
-    if (count_ + Doubles::kSize + Floats::kSize > room_) [[unlikely]] {
+  void add(const StoryOf<float>& story, const Fault& fault);
+  // For so many more, whose fields and faults the caller then sets. Gives the number of the first.
+  // There is room for a whole pack after the last.
+  std::size_t add(std::size_t count) {
+    while (count_ + count + kWidth > room_) {
       grow();
     }
-    float* to = &fields_[count_];
-    const auto put = [&to, room = room_](const Doubles& field) {
-      using Narrow [[gnu::vector_size(kPackBytes / 2)]] = float;
-      const Narrow narrow = __builtin_convertvector(field.all, Narrow);
-      std::memcpy(std::exchange(to, to + room), &narrow, sizeof narrow);
-    };
-    each_field(some, put);
-    for (int i = 0; i < Doubles::kSize; ++i) {
-      const Fault& fault = faults[std::min<std::size_t>(i, faults.size() - 1)];
-      faults_[count_ + i] = fault;
-      to[i] = fault.kind == FaultKind::kAltitude ? 0 : 1;  // The timing and the map are right.
-    }
     count_ += count;
+    return count_ - count;
   }
+  // After a story's own fields come two for each quantity, for its parts of the risk.
+  [[nodiscard]] float* field(std::size_t field) { return &fields_[field * room_]; }
+  [[nodiscard]] Fault* faults() { return faults_.data(); }
 
-  // Whether any of these changes the sum: it may miss, or the residuals tell for it.
-  [[nodiscard]] bool may_matter(const StoryOf<Doubles>& some) const {
-    const auto& [east_m, north_m, timed_m, map_m] = some.mean_m;
-    const Doubles off_m =
-        sqrt(square(east_m) + square(north_m) + max(square(timed_m), square(map_m)));
-    const Doubles spread_m2 = some.spread_m2[0] + some.spread_m2[1] +
-                              max(some.spread_m2[2], some.spread_m2[3]) + most_noise_m2_;
-    return any_less(0, max(max(some.evidence, some.lasting),
-                           off_m + kNoTailSigmas * sqrt(spread_m2) - kPromisedM));
-  }
-
+  [[nodiscard]] std::size_t size() const { return count_; }
+  [[nodiscard]] const Noise& noise() const { return noise_; }
   // Of the place, and of either height.
-  [[nodiscard]] double most_noise_m() const { return std::sqrt(most_noise_m2_); }
+  [[nodiscard]] double most_noise_m() const;
 
   [[nodiscard]] Sum sum();
 
  private:
-  static constexpr double kNoTailSigmas = 5;
-  // Those of a story, whether it bears on heights, and then for each quantity its part of the risk.
-  static constexpr std::size_t kFields = sizeof(StoryOf<float>) / sizeof(float) + 1;
-  static constexpr std::size_t kAllFields = kFields + 2 * std::size_t{kQuantities};
-
-  static void each_field(auto& story, const auto& visit) {
-    visit(story.evidence);
-    visit(story.chance);
-    visit(story.allowed);
-    visit(story.lasting);
-    unrolled<4>([&](int i) { visit(story.mean_m[i]); });
-    unrolled<4>([&](int i) { visit(story.spread_m2[i]); });
-    visit(story.across_m2);
-  }
-  struct Miss;
-
   void grow();
-  [[nodiscard]] StoryOf<Floats> pack_at(std::size_t first) const;
-  [[nodiscard]] std::array<Miss, kQuantities> misses_of(const StoryOf<Floats>& some) const;
-  [[nodiscard]] Doubt chief_of(Quantity quantity, float log_unit, float odds) const;
 
-  Eigen::Matrix2f counts_;  // How much of the fix's error a track that can be reported takes on.
-  std::array<float, kQuantities> noise_m2_{};
-  double most_noise_m2_ = 0;
+  Noise noise_;
   std::size_t count_ = 0;
   std::size_t room_ = 0;
   std::vector<float> fields_;  // Each has `room_` numbers.

@@ -93,7 +93,7 @@ void add_direct(const Candidate& candidate, const std::vector<Branch>& branches,
   for (const Branch& branch : branches) {
     live.sizes.push_back(size_of(candidate, branch, all_odds));
   }
-  doubts.add_direct(std::move(live));
+  doubts.add_direct(live);
 }
 
 // `column` is counted from the last bias on.
@@ -216,7 +216,7 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
                          effect.slopes.row(columns[i]).transpose().cast<float>()});
     }
   }
-  doubts.add(std::move(live), {moved.data(), moved.size()}, {effects.data(), effects.size()});
+  doubts.add(live, {moved.data(), moved.size()}, {effects.data(), effects.size()});
 }
 
 // Whether it may delay a fix on any path, in spite of the story. A new reflector passes for any
@@ -379,7 +379,6 @@ RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing)
     }
   }
   reflections.add_to(doubts);
-  doubts.sort_local();
   return doubts;
 }
 

@@ -306,7 +306,9 @@ TEST_F(LargeRegion, ManyRoughSurveysAreCorrectedTogether) {
   grid.context->doubts().expose(
       sites, std::array{sites[kInTheMiddle].id, sites[kInTheMiddle + 2].id},
       to_ecef(GridNetwork::place(4, 4, 8000)), SignalKind::kShort, exposure);
-  EXPECT_GT(exposure.covariance_m2.trace() - 2 * exposure.covariance_m2(0, 1), 2 * 15 * 15);
+  ByStation<3> difference = ByStation<3>::Zero(2, 3);
+  difference.col(0) << 1, -1;
+  EXPECT_GT(exposure.lasting_m2(difference)(0, 0), 2 * 15 * 15);
 }
 
 TEST(NetworkFit, OnlyReflectorsAtSeveralStationsCastDoubtOnTheRest) {
