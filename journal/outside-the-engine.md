@@ -53,9 +53,9 @@ then saved afresh, or the crash would come again.
 
 The calibrator's save, 85 ms by the clock on a full machine, still holds up its next tick.
 
-**Voters still fetch every state.** On three nodes they fetch none. On twelve, `nation` has about 35 MB in each 8 s, or 0.01 core a voter. The simplest way on is that only the voter whose turn it is to
+**Voters then still fetched every state.** On three nodes they fetch none. On twelve, `nation` has about 35 MB in each 8 s, or 0.01 core a voter. The simplest way on is that only the voter whose turn it is to
 write a checkpoint puts it together, which leaves the files as they are and divides the fetching by three or four. It costs a restart up to one more period to catch up if that voter is the one lost.
-It is needed from about 20M receptions/s, and was not built. [Another design](large-checkpoints.md) was.
+It is needed from about 20M receptions/s, and was not built. [Another design](large-checkpoints.md) is now in the product.
 
 ## The load generator
 

@@ -33,6 +33,10 @@ struct NodeOptions {
 
   std::function<MachineNews()> machine;  // Optional, and called at every tick.
 
+  // Of the states that other nodes make, a voter fetches at most this much for every checkpoint. It
+  // takes 2 s. Tests lower it, to try with small states what happens beyond.
+  std::size_t most_state_bytes_fetched = 30'000'000;
+
   // Tests of upgrades let one build pose as another.
   std::uint32_t engine_version = engine::kEngineVersion;
 

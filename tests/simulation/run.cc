@@ -31,6 +31,7 @@ class Run {
       : plan_(plan),
         result_(result),
         world_(plan.seed, plan.nodes.value_or(draw_size(plan.seed)), plan.idle_stations) {
+    world_.has_large_states = plan.large_states;
     result_.summary = fmt::format("{} nodes:", world_.machines.size());
     if (plan.faults.empty() && world_.machines.size() > 1) {
       draw_links();

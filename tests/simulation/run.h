@@ -21,6 +21,7 @@ struct Plan {
   std::vector<std::string> faults;  // These strike, in this order, and nothing else does.
   int rounds = 1;                   // Of faults and recovery.
   int idle_stations = 0;            // Sixty make the fits large enough to share.
+  bool large_states = false;        // Checkpoints then only name those of other nodes.
 };
 
 struct Result {

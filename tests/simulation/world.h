@@ -50,6 +50,7 @@ struct World {
   std::set<NodeId> retired;                               // Of the first members.
   std::set<std::uint64_t> lost_branches;                  // Of other histories.
   CostedCores* costed = nullptr;                          // If set, it times the computing.
+  bool has_large_states = false;  // Or so the nodes that start take them to be.
   bool single_fault = false;
   cluster::ClientId next_client = 1;
   bool disk_lost = false;    // One disk has lost what it had synced. The promises allow no second.

@@ -1,6 +1,7 @@
 #include "cluster/compute/checkpoint_builder.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "cluster/ticks/tick_length.h"
@@ -11,8 +12,8 @@ namespace {
 constexpr std::size_t kMostMisses = 4;
 // Two other copies were quicker, which is no reason to load a link with what is being made here.
 constexpr Duration kOwnCopyAwaited = 200ms;
-// A continent's states, some 60 MB, then take half the time to the next checkpoint. At the links'
-// own speed they would fill a voter's thread, and cuts and results would wait behind them.
+// At the links' own speed states would fill a voter's thread, and cuts and results would wait
+// behind them.
 constexpr std::int64_t kBytesPerTick = 750'000;
 
 }  // namespace
@@ -34,6 +35,27 @@ void CheckpointBuilder::on_next_results(std::span<const Ballots::Taken> results)
     building.checkpoint.parts[unit] = mesh_.blobs().find(results[unit].state);
     building.witnesses.push_back(results[unit].witnesses);
   }
+  if (states_are_large_) {
+    name(building);
+    if (queue_.size() > 1 || !checkpoints_.is_due_to_be_saved(building.checkpoint.tick.number)) {
+      queue_.pop_back();
+    }
+  }
+}
+
+void CheckpointBuilder::name(Building& building) {
+  if (!std::exchange(building.is_named, true)) {
+    checkpoints_.on_made(building.checkpoint);
+  }
+}
+
+bool CheckpointBuilder::has_fetched_much(const Building& building) const {
+  std::size_t bytes = 0;
+  for (const UnitId unit : ids_of(~mesh_.mine().engine.wanted)) {
+    const SharedBytes& state = building.checkpoint.parts[unit];
+    bytes += state ? state->size() : 0;
+  }
+  return bytes > checkpoints_.most_fetched_bytes();
 }
 
 void CheckpointBuilder::poll() {
@@ -42,12 +64,21 @@ void CheckpointBuilder::poll() {
     if (!fetch_more(building)) {
       mesh_.count("checkpoints_left_out");
     } else if (building.checkpoint.is_whole()) {
-      checkpoints_.on_made(building.checkpoint);
+      mesh_.count("checkpoints_joined");
+      states_are_large_ = has_fetched_much(building);
+      building.is_named ? checkpoints_.on_completed(building.checkpoint)
+                        : checkpoints_.on_made(building.checkpoint);
     } else {
-      return;
+      if (!states_are_large_ && has_fetched_much(building)) {
+        states_are_large_ = true;
+        std::ranges::for_each(queue_, std::bind_front(&CheckpointBuilder::name, this));
+        queue_.resize(1);
+      }
+      break;
     }
     mesh_.blobs().forget(BlobUse::kCheckpoint);
   }
+  checkpoints_.set_fetching(queue_.empty() ? 0 : queue_.front().checkpoint.tick.number);
 }
 
 bool CheckpointBuilder::fetch_more(Building& building) {

@@ -1,5 +1,6 @@
 #include "cluster/compute/checkpoints.h"
 
+#include <fmt/core.h>
 #include <algorithm>
 #include <map>
 #include <memory>
@@ -17,8 +18,14 @@ constexpr Duration kCatchUpTakes = 2s;
 }  // namespace
 
 Checkpoints::Checkpoints(Mesh& mesh, Jobs& jobs, const Chain& chain, const ReportQueue& reports,
-                         std::optional<recording::Checkpoint> from_disk)
-    : mesh_(mesh), jobs_(jobs), chain_(chain), reports_(reports), alarm_(mesh, "checkpoints") {
+                         std::optional<recording::Checkpoint> from_disk,
+                         std::size_t most_fetched_bytes)
+    : mesh_(mesh),
+      jobs_(jobs),
+      chain_(chain),
+      reports_(reports),
+      alarm_(mesh, "checkpoints"),
+      most_fetched_bytes_(most_fetched_bytes) {
   discard();
   if (!from_disk) {
     return;
@@ -40,6 +47,7 @@ void Checkpoints::discard() { hold_empty_state(0); }
 void Checkpoints::hold_empty_state(TickNumber tick) {
   hold(CheckpointParts::of({.tick = {tick}, .engine_version = mesh_.mine().engine.version}));
   waiting_.clear();
+  completed_.reset();
   stored_ = tick;
   saved_tick_ = 0;
 }
@@ -50,7 +58,31 @@ void Checkpoints::hold(const CheckpointParts& checkpoint) {
   news_ = {own_tick(), own_.cut, own_.epoch, own_.engine_version, digest(*manifest_)};
   mesh_.blobs().offer(news_.manifest, manifest_);
   for (std::size_t part = 0; part < own_.parts.size(); ++part) {
-    mesh_.blobs().offer(own_.manifest[part], own_.parts[part]);
+    if (own_.parts[part]) {
+      mesh_.blobs().offer(own_.manifest[part], own_.parts[part]);
+    }
+  }
+  states_.are_all_here = own_.is_whole();
+  if (own_.is_whole()) {
+    whole_ = own_;
+  }
+}
+
+// What is running goes on. If reports cannot, it is as when the voters have restarted.
+void Checkpoints::go_back_if_a_state_is_lost() {
+  const auto lacks_one = [this](const Peer& peer) {
+    return peer.responsive && peer.news.states.not_found == own_tick();
+  };
+  if (!states_.are_all_here && std::ranges::any_of(mesh_.peers(), lacks_one)) {
+    mesh_.shell().log(
+        Severity::kWarning,
+        fmt::format("no node has all the states of tick {}; going back to those of tick {}",
+                    own_tick(), whole_.tick.number));
+    mesh_.count("checkpoints_withdrawn");
+    hold(whole_);
+  }
+  if (states_.not_found != newest_known()) {
+    states_.not_found = 0;
   }
 }
 
@@ -60,6 +92,7 @@ void Checkpoints::review() {
     discard();
   }
   adopt_what_is_covered();
+  go_back_if_a_state_is_lost();
   if (const TickNumber newest = newest_known(); std::exchange(last_known_, newest) != newest) {
     known_since_ = mesh_.now();
   }
@@ -147,6 +180,7 @@ std::optional<Checkpoints::Source> Checkpoints::source_of_newest() const {
     }
     if (news.manifest == source->manifest) {
       source->holders.push_back(peer.id());
+      source->is_whole &= peer.news.states.are_all_here;
     }
   }
   return source;
@@ -170,6 +204,11 @@ void Checkpoints::on_made(const CheckpointParts& checkpoint) {
   }
 }
 
+void Checkpoints::on_completed(CheckpointParts checkpoint) {
+  completed_ = std::move(checkpoint);
+  adopt_what_is_covered();
+}
+
 void Checkpoints::adopt_what_is_covered() {
   while (!waiting_.empty() && !reports_.waits_by(waiting_.front().tick.number)) {
     const CheckpointParts made = std::move(waiting_.front());
@@ -180,11 +219,24 @@ void Checkpoints::adopt_what_is_covered() {
     }
     if (tick > stored_) {
       stored_ = tick;
-      if (saved_tick_ == 0 || last_turn_by(tick) > saved_tick_) {
+      if (made.is_whole() && is_due_to_be_saved(tick)) {
         save(made);
       }
     }
   }
+  if (completed_ && completed_->tick.number <= stored_) {
+    whole_ = *std::exchange(completed_, std::nullopt);
+    if (whole_.tick.number >= own_tick()) {
+      hold(whole_);
+    }
+    if (is_due_to_be_saved(whole_.tick.number)) {
+      save(whole_);
+    }
+  }
+}
+
+bool Checkpoints::is_due_to_be_saved(TickNumber tick) const {
+  return !saving_ && (saved_tick_ == 0 || last_turn_by(tick) > saved_tick_);
 }
 
 // The voters take turns, so that a cold start has half as much to compute again. But all save the
@@ -204,9 +256,7 @@ TickNumber Checkpoints::last_turn_by(TickNumber tick) const {
 }
 
 void Checkpoints::save(const CheckpointParts& checkpoint) {
-  if (std::exchange(saving_, true)) {
-    return;
-  }
+  saving_ = true;
   // Packing it takes a core for a second, which must not be one that ticks wait for.
   jobs_.write(
       Queue::kUpkeep,

@@ -2,6 +2,10 @@
 //
 // A disk may hold a checkpoint of a history that a restore has replaced. So one counts only if the
 // chain of cuts does not contradict it, and is loaded only once the chain bears it out.
+//
+// Where the units' states are large, a checkpoint only *names* them, and they stay with the nodes
+// that made them. A voter then fetches them only when it is its turn to save one. If a state that
+// is needed is on no node, the voters go back to their last whole checkpoints.
 #pragma once
 
 #include <optional>
@@ -29,11 +33,12 @@ class Checkpoints {
   struct Source {
     TickNumber tick = 0;
     Digest manifest = 0;
-    Blobs::Holders holders;
+    Blobs::Holders holders;  // Of the manifest. Any other node may have a unit's state.
+    bool is_whole = true;    // The holders have those too.
   };
 
   Checkpoints(Mesh& mesh, Jobs& jobs, const Chain& chain, const ReportQueue& reports,
-              std::optional<recording::Checkpoint> from_disk);
+              std::optional<recording::Checkpoint> from_disk, std::size_t most_fetched_bytes);
 
   void review();
 
@@ -55,6 +60,13 @@ class Checkpoints {
 
   // It is not saved until the reports before it are on a disk, nor announced unless they are stuck.
   void on_made(const CheckpointParts& checkpoint);
+  // One that was made without its units' states now has them.
+  void on_completed(CheckpointParts checkpoint);
+  [[nodiscard]] bool is_due_to_be_saved(TickNumber tick) const;
+  // Of the states that other nodes make. With more, checkpoints only name them.
+  [[nodiscard]] std::size_t most_fetched_bytes() const { return most_fetched_bytes_; }
+  void on_state_not_found(TickNumber tick) { states_.not_found = tick; }
+  void set_fetching(TickNumber tick) { states_.fetching = tick; }  // Or 0.
 
   // Whether two other nodes agree on this tick's checkpoint, and this node's differs.
   [[nodiscard]] bool is_odd() const;
@@ -70,6 +82,7 @@ class Checkpoints {
   [[nodiscard]] TickNumber newest(bool of_this_engine) const;
   void adopt_what_is_covered();
   void hold(const CheckpointParts& checkpoint);
+  void go_back_if_a_state_is_lost();
   void hold_empty_state(TickNumber tick);
   [[nodiscard]] TickNumber last_turn_by(TickNumber tick) const;  // To save one.
   void save(const CheckpointParts& checkpoint);
@@ -77,11 +90,15 @@ class Checkpoints {
   Mesh& mesh_;
   CheckpointNews& news_ = mesh_.claim(&Heartbeat::checkpoint);
   TickNumber& stored_ = mesh_.claim(&Heartbeat::stored_checkpoint);
+  StateNews& states_ = mesh_.claim(&Heartbeat::states);
   Jobs& jobs_;
   const Chain& chain_;
   const ReportQueue& reports_;
   DiskAlarm alarm_;
+  std::size_t most_fetched_bytes_;
   CheckpointParts own_;
+  CheckpointParts whole_;                     // The newest that is.
+  std::optional<CheckpointParts> completed_;  // It waits for its reports too.
   SharedBytes manifest_;
   std::vector<CheckpointParts> waiting_;  // For their reports: the oldest, and the newest.
   TickNumber saved_tick_ = 0;

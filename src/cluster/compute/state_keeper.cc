@@ -66,8 +66,12 @@ void StateKeeper::on_yield(const Crew::Yield& yield) {
 }
 
 void StateKeeper::forget_before(TickNumber of_checkpoints, TickNumber of_snapshots) {
-  std::erase_if(kept_, [=](const auto& of_tick) {
-    return of_tick.first < (is_checkpoint_tick(of_tick.first) ? of_checkpoints : of_snapshots);
+  std::erase_if(kept_, [&](const auto& of_tick) {
+    const TickNumber tick = of_tick.first;
+    return tick < (is_checkpoint_tick(tick) ? of_checkpoints : of_snapshots) &&
+           std::ranges::none_of(mesh_.peers(), [tick](const Peer& peer) {
+             return peer.alive && peer.news.states.fetching == tick;
+           });
   });
 }
 

@@ -21,7 +21,7 @@ class StateKeeper {
   void on_yield(const Crew::Yield& yield);
 
   void forget_before(TickNumber of_checkpoints, TickNumber of_snapshots);
-  void clear() { kept_.clear(); }
+  void clear() { forget_before(0, ~TickNumber{0}); }  // A checkpoint may rest on the others.
 
  private:
   [[nodiscard]] UnitSet due_to(const Peer& peer, TickNumber tick) const;

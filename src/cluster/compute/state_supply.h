@@ -10,8 +10,7 @@ namespace wam::cluster {
 
 class StateSupply {
  public:
-  StateSupply(Mesh& mesh, const Checkpoints& checkpoints)
-      : mesh_(mesh), checkpoints_(checkpoints) {}
+  StateSupply(Mesh& mesh, Checkpoints& checkpoints) : mesh_(mesh), checkpoints_(checkpoints) {}
 
   // All of these stages, or none while some are being fetched. Units that start together catch up
   // together, and fetch the past once.
@@ -21,9 +20,10 @@ class StateSupply {
 
  private:
   [[nodiscard]] bool is_worth_fetching(const Checkpoints::Source& source) const;
+  [[nodiscard]] Blobs::Holders holders_of(StageId stage, const Checkpoints::Source& source) const;
 
   Mesh& mesh_;
-  const Checkpoints& checkpoints_;
+  Checkpoints& checkpoints_;
   std::optional<Checkpoints::Source> source_;
 };
 

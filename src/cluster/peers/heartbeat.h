@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/compute/news.h"
+#include "cluster/compute/state_news.h"
 #include "cluster/consensus/news.h"
 #include "cluster/ingest/news.h"
 #include "cluster/peers/links.h"
@@ -40,6 +41,7 @@ struct Heartbeat {
   EngineNews engine;
   CheckpointNews checkpoint;
   TickNumber stored_checkpoint = 0;  // Its newest whose reports are all on a disk.
+  StateNews states;
   FeedNews feed;
   StorageNews storage;
   MarginNews margin;
