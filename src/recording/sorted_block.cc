@@ -3,6 +3,7 @@
 #include <functional>
 #include <numeric>
 
+#include "engine/prefetch.h"
 #include "recording/block.h"
 #include "recording/older/columns_decoder.h"
 #include "recording/older/wide_block.h"
@@ -64,6 +65,7 @@ BlockDealer::BlockDealer(ByteView block) {
   serial::Reader times(layout_.times);
   batches_.reserve(links.left() / kLeastBatchBytes);
   runs_.reserve(times.left() / kLeastRunBytes);
+  deliveries_.reserve(runs_.capacity());
   const int delivery_grain_bits = layout_.header.delivery_grain_bits();
   StationId station = 0;
   std::uint64_t stream = 0;
@@ -78,9 +80,9 @@ BlockDealer::BlockDealer(ByteView block) {
       delivered_ns = plus(delivered_ns, times.next<std::int64_t>() << delivery_grain_bits);
       Run& run = runs_.emplace_back();
       run.arrival.ns = arrival_ns;
-      run.delivered.ns = delivered_ns;
       run.station = station;
       run.batch = index;
+      deliveries_.push_back({delivered_ns});
     }
     Batch& batch = batches_.emplace_back();
     batch.station = station;
@@ -115,6 +117,7 @@ template <class Start, class Take>
   }
   const std::span<const Spelling> frames = spare_frames;
   const std::span<const Run> runs = runs_;
+  const std::span<const WallTime> deliveries = deliveries_;
   const SectionHead head = opened->head;
   const std::uint8_t* const records = opened->records.data();
   const std::size_t record_bits = head.record_bits(header);
@@ -123,13 +126,16 @@ template <class Start, class Take>
   const std::uint64_t signal_mask = low_bits(header.signal_bits);
   const std::uint64_t run_mask = low_bits(head.run_bits);
   const std::uint64_t frame_mask = low_bits(head.frame_bits());
+  const bool is_one_word = delivery_at <= 57;
   const std::uint64_t later_mask = low_bits(header.delivery_bits());
 
+  engine::prefetch(opened->records);
   start(frames, head.records);
   std::size_t run_index = 0;
   for (std::size_t bit = 0; bit < head.records * record_bits; bit += record_bits) {
     const std::uint64_t measured = bits_at(records, bit);
-    const std::uint64_t indices = bits_at(records, bit + indices_at);
+    const std::uint64_t indices =
+        is_one_word ? measured >> indices_at : bits_at(records, bit + indices_at);
     run_index += indices & run_mask;
     const std::size_t frame_index = indices >> head.run_bits & frame_mask;
     if (run_index >= runs.size() || frame_index >= frames.size()) [[unlikely]] {
@@ -142,7 +148,7 @@ template <class Start, class Take>
         run_index,
         frame_index,
         {plus(run.arrival.ns, offset)},
-        {plus(run.delivered.ns, later)},
+        {plus(deliveries[run_index].ns, later)},
         run.station,
         static_cast<std::int16_t>(header.least_signal +
                                   (measured >> kOffsetBits & signal_mask) * header.signal_step)});

@@ -43,7 +43,6 @@ class BlockDealer {
 
   struct Run {
     StationTime arrival;
-    WallTime delivered;
     StationId station = 0;
     std::uint32_t batch = 0;
   };
@@ -65,6 +64,7 @@ class BlockDealer {
   sorted::Layout layout_;
   std::vector<engine::Batch> batches_;
   std::vector<Run> runs_;
+  std::vector<WallTime> deliveries_;  // By run. Lanes need none, and read the runs faster so.
   bool sound_ = false;
 };
 

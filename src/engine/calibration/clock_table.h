@@ -25,6 +25,7 @@
 #include "engine/calibration/echo.h"
 #include "engine/calibration/noise_by_signal.h"
 #include "engine/calibration/sites.h"
+#include "engine/calibration/station_rows.h"
 #include "engine/time_source.h"
 #include "geo/time.h"
 #include "radio/reception.h"
@@ -81,6 +82,8 @@ class Arrival {
 // What calibration knows of one clock. A reception seldom needs more than its first cache line.
 struct alignas(kCacheLineBytes) StationClock {
   static constexpr std::size_t kRemembered = 8;
+  // The margin covers a slow clock, and an age that is rounded up to whole milliseconds.
+  static constexpr Duration kOldestAllowed = kMaxCalibrationAge - 2ms;
 
   // network time = network_at + (1 + rate) * (station time - station_at)
   StationTime station_at;
@@ -104,8 +107,6 @@ struct alignas(kCacheLineBytes) StationClock {
 
   // From the last accepted measurement before `heard`. Empty if that breaks the 2 s rule.
   [[nodiscard]] std::optional<Duration> age_at(StationTime heard) const {
-    // The margin covers a slow clock, and an age that is rounded up to whole milliseconds.
-    constexpr Duration kOldestAllowed = kMaxCalibrationAge - 2ms;
     std::size_t last = 0;
     while (last < measured_count && measured[last] > heard) {
       ++last;
@@ -137,13 +138,7 @@ class ClockTable {
   // `clocks` is by StationIndex, and so are the other lists unless they are empty.
   ClockTable(std::shared_ptr<const Sites> sites, std::vector<StationClock> clocks,
              const NoiseBySignal& noise = {}, std::vector<Echoes> echoes = {},
-             std::vector<Duration> mode_ac_late = {}, Reflectors reflectors = {})
-      : sites_(std::move(sites)),
-        clocks_(std::move(clocks)),
-        noise_(noise),
-        echoes_(std::move(echoes)),
-        mode_ac_late_(std::move(mode_ac_late)),
-        reflectors_(std::move(reflectors)) {}
+             std::vector<Duration> mode_ac_late = {}, Reflectors reflectors = {});
 
   [[nodiscard]] const Sites& sites() const { return *sites_; }
 
@@ -157,7 +152,12 @@ class ClockTable {
     if (!station) {
       return NoArrival::kUnknownStation;
     }
-    const StationClock& clock = clocks_[*station];
+    return calibrate_at(*station, heard, signal_centi_dbfs);
+  }
+
+  [[nodiscard]] std::variant<Arrival, NoArrival> calibrate_at(
+      StationIndex station, StationTime heard, std::int16_t signal_centi_dbfs) const {
+    const StationClock& clock = clocks_[station];
     if (clock.refusal) {
       return *clock.refusal;
     }
@@ -166,7 +166,16 @@ class ClockTable {
       return NoArrival::kStaleCalibration;
     }
     return Arrival(clock.to_network(heard), clock.noise_ns2 * noise_.factor(signal_centi_dbfs),
-                   clock.steady_ns2 + clock.coasting_ns2(heard), *station, clock.island, *age);
+                   clock.steady_ns2 + clock.coasting_ns2(heard), station, clock.island, *age);
+  }
+
+  // By the low bits of the id, so a row may be another station's. Their number is a power of two.
+  [[nodiscard]] std::span<const ClockRow> clock_rows() const { return clock_rows_; }
+  [[nodiscard]] std::span<const PlaceRow> place_rows() const { return place_rows_; }  // By index.
+
+  // Within a millisecond of what the station's clock read, for a time near this table's.
+  [[nodiscard]] StationTime rough_stamp(StationIndex station, NetworkTime time) const {
+    return clocks_[station].station_at + (time - clocks_[station].network_at);
   }
 
   // Starts to fetch from memory what calibrating and placing that station's receptions will need.
@@ -188,6 +197,12 @@ class ClockTable {
     if (!echoes_.empty()) {
       prefetch_value(echoes_[station]);
     }
+  }
+  void prefetch_clock(StationIndex station) const { prefetch_line(&clocks_[station]); }
+  void prefetch_for_timing(StationIndex station) const {
+    prefetch_clock(station);
+    prefetch_line(&(*sites_)[station]);
+    prefetch_echoes(station);
   }
   [[nodiscard]] std::size_t sector_towards(StationIndex station, const Ecef& position) const {
     const Site& site = (*sites_)[station];
@@ -231,6 +246,8 @@ class ClockTable {
   std::vector<Echoes> echoes_;
   std::vector<Duration> mode_ac_late_;
   Reflectors reflectors_;
+  std::vector<ClockRow> clock_rows_;
+  std::vector<PlaceRow> place_rows_;
 };
 
 }  // namespace wam::engine

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "engine/prefetch.h"
 #include "engine/report_place.h"
 
 namespace wam::engine {
@@ -17,6 +18,15 @@ Ecef ecef_of(const std::array<float, 3>& floats) {
 }  // namespace
 
 std::span<const TileInput> TileDealer::deal(const LaneOutput& output, const Tiling& tiling) {
+  // As many as last time are likely to be used, and each list is a miss in the cache.
+  const std::span<const TileInput> likely = dealt();
+  prefetch(likely);
+  for (const TileInput& input : likely) {
+    prefetch(std::span(input.found.plots));
+    prefetch(std::span(input.found.leftovers));
+    prefetch(std::span(input.found.sightings));
+    prefetch(std::span(input.mode_s_reports));
+  }
   used_ = 0;
   std::array<std::uint8_t, kTileCount> rows{};  // Counted from 1.
   const auto input_of = [&](TileId tile) -> TileInput& {

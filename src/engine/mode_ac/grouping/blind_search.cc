@@ -1,5 +1,6 @@
 #include "engine/mode_ac/grouping/blind_search.h"
 
+#include <Eigen/Geometry>
 #include <Eigen/LU>
 #include <algorithm>
 #include <bit>
@@ -59,22 +60,25 @@ std::optional<double> up_m(const Eigen::Vector3d& base, const Eigen::Vector3d& s
 
 }  // namespace
 
-void BlindSearch::start(Burst& burst, std::uint32_t seed) {
+void BlindSearch::start(Burst& burst, std::uint32_t seed, std::size_t fewest) {
   // A key holds the top of a float's bits, which sort as it does, a station and a place.
   constexpr int kFieldBits = 20;
   constexpr std::uint64_t kField = std::uint64_t{1} << kFieldBits;
 
   burst_ = &burst;
   seed_ = seed;
-  slowness_ = slowness_from(kMiddleHeightM, burst.air());
   next_triple_ = 0;
   trials_ = 0;
   partners_.clear();
 
-  const Heard own = burst[seed];
   const Eigen::Vector3f rough_origin = burst.station_of(seed);
   const Burst::Company company = burst.company_around(seed);
   scanned_count_ = company.scanned;
+  offer_count_ = company.places.size();
+  if (offer_count_ < fewest) {
+    return;
+  }
+  slowness_ = slowness_from(kMiddleHeightM, burst.air());
   keys_.resize(company.places.size());
   std::ranges::transform(company.places, keys_.begin(), [&](std::uint32_t place) {
     const float baseline_m2 = (burst.station_of(place) - rough_origin).squaredNorm();
@@ -83,9 +87,7 @@ void BlindSearch::start(Burst& burst, std::uint32_t seed) {
   });
   boost::sort::pdqsort_branchless(keys_.begin(), keys_.end());
 
-  const Ecef& origin = own.site->position_ecef_m;
-  axes_ = east_north_up(origin);
-  const IslandId island = burst.island_of(seed);
+  const PlaceRow& own = burst.row_of(seed);
   offers_.resize(std::max(offers_.size(), keys_.size()));
   double reached_m = 0;
   std::ptrdiff_t apart = 0;
@@ -94,22 +96,28 @@ void BlindSearch::start(Burst& burst, std::uint32_t seed) {
        first = end) {
     for (; end < keys_.size() && keys_[end] / kField == keys_[first] / kField; ++end) {
       const auto place = static_cast<std::uint32_t>(keys_[end] % kField);
-      offers_[end] = {place, (burst.at_m(place) - own.at_m) * (1 / slowness_)};
+      offers_[end] = {place, (burst.at_m(place) - burst.at_m(seed)) * (1 / slowness_)};
     }
-    const Site* site = burst[offers_[first].place].site;
+    const PlaceRow& station = burst.row_of(offers_[first].place);
     // Receivers at one site would bear each other out, and crowd out the other sites.
-    if (site->place == own.site->place || burst.island_of(offers_[first].place) != island ||
-        std::ranges::find(partners_, site->place, &Partner::site) != partners_.end()) {
+    const bool has_a_mate =
+        station.shared_site != 0 && (station.shared_site == own.shared_site ||
+                                     std::ranges::find(partners_, station.shared_site,
+                                                       &Partner::shared_site) != partners_.end());
+    if (&station == &own || station.island != own.island || has_a_mate) {
       continue;
     }
-    const Eigen::Vector3d offset_m = site->position_ecef_m - origin;
+    const Eigen::Vector3f offset_m = burst.station_of(offers_[first].place) - rough_origin;
     const double baseline_m = offset_m.norm();
     if (partners_.size() >= 3 && baseline_m > reached_m + kWidestGapM) {
       break;
     }
     reached_m = baseline_m;
-    partners_.push_back({axes_ * offset_m, std::span(offers_).subspan(first, end - first),
-                         burst.station_spacing_m(offers_[first].place), site->place});
+    Partner& partner = partners_.emplace_back();
+    partner.local_m = offset_m.cast<double>();
+    partner.offers = std::span(offers_).subspan(first, end - first);
+    partner.spacing_m = station.spacing_m;
+    partner.shared_site = station.shared_site;
     apart += stands_apart(partners_.back().spacing_m) ? 1 : 0;
   }
   // The nearest may all stand on the seed's airfield, and three of those give no guess.
@@ -134,6 +142,13 @@ std::optional<Members> BlindSearch::only_group() const {
 }
 
 std::optional<Guess> BlindSearch::next_guess(std::int64_t& budget) {
+  if (next_triple_ == 0) {
+    axes_.topRows<2>() = (*burst_)[seed_].site->east_north.cast<double>();
+    axes_.row(2) = axes_.row(0).cross(axes_.row(1));
+    for (Partner& partner : partners_) {
+      partner.local_m = axes_ * partner.local_m;
+    }
+  }
   while (next_triple_ < kTriples.size() && partners_.size() > 3) {
     const Triple& triple = kTriples[next_triple_++];
     if (triple.back() >= partners_.size()) {
@@ -160,7 +175,7 @@ std::optional<Guess> BlindSearch::next_guess(std::int64_t& budget) {
 
 // For a station at s that heard it d later, s.p + d r = (|s|^2 - d^2) / 2, with r = |p|. Three of
 // these give east, north and r as linear in up, which the stations' plane leaves nearly free.
-BlindSearch::Candidate BlindSearch::best_of(const Triple& triple) {
+[[gnu::flatten]] BlindSearch::Candidate BlindSearch::best_of(const Triple& triple) {
   Eigen::Matrix3d stations;
   for (int i = 0; i < 3; ++i) {
     stations.row(i) = partners_[triple[i]].local_m;

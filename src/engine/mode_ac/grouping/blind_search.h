@@ -15,16 +15,16 @@ namespace wam::engine {
 
 class BlindSearch {
  public:
-  // Lists the company of `seed` by station.
+  // Lists the company of `seed` by station, unless it is under `fewest`.
   // `burst` must outlive the search.
-  void start(Burst& burst, std::uint32_t seed);
+  void start(Burst& burst, std::uint32_t seed, std::size_t fewest = 0);
 
   // Those that could have heard the seed's reply, the seed's own included.
   [[nodiscard]] std::size_t station_count() const { return partners_.size() + 1; }
 
   // How many receptions start() looked at, and how many of them it listed.
   [[nodiscard]] std::size_t scanned_count() const { return scanned_count_; }
-  [[nodiscard]] std::size_t offer_count() const { return keys_.size(); }
+  [[nodiscard]] std::size_t offer_count() const { return offer_count_; }
 
   // The only group there can be, if no station offers a choice.
   [[nodiscard]] std::optional<Members> only_group() const;
@@ -42,10 +42,11 @@ class BlindSearch {
     double later_m = 0;  // Than the seed.
   };
   struct Partner {
-    Eigen::Vector3d local_m;  // East, north and up from the seed's station.
+    // From the seed's station. East, north and up, once the guesses have begun.
+    Eigen::Vector3d local_m;
     std::span<const Offer> offers;
     float spacing_m = 0;
-    StationIndex site = 0;  // As in Site::place.
+    StationId shared_site = 0;
   };
   struct Candidate {
     Eigen::Vector3d local_m;
@@ -65,6 +66,7 @@ class BlindSearch {
   std::vector<Offer> offers_;
   std::vector<Partner> partners_;  // Nearest first, unless most of those stand close together.
   std::size_t scanned_count_ = 0;
+  std::size_t offer_count_ = 0;
   std::size_t next_triple_ = 0;
   int trials_ = 0;
 };

@@ -10,29 +10,39 @@
 #include <vector>
 
 #include "engine/calibration/context.h"
-#include "engine/mode_ac/grouping/waiting_room.h"
+#include "engine/mode_ac/grouping/flight.h"
+#include "engine/mode_ac/grouping/scans.h"
+#include "engine/mode_ac/grouping/waiting.h"
 #include "engine/mode_ac/mode_ac_output.h"
 #include "engine/solving/propagation.h"
-#include "engine/solving/quad.h"
 
 namespace wam::engine {
 
-// Empty if its station's clock has since been refused.
-[[nodiscard]] inline std::optional<Leftover> leftover_of(const Waiting& waiting,
-                                                         const ClockTable& clocks) {
+// Appends it to a list of Leftovers, unless its station's clock has since been refused, or found
+// anew far from where it was. Filled in place, which spares a stalled copy.
+[[gnu::always_inline]] inline bool append_calibrated(const Waiting& waiting, const Context& context,
+                                                     auto& list) {
   constexpr double kUselessNs2 = 1e9;
-  const auto calibrated = clocks.calibrate(clocks.sites()[waiting.station].id, waiting.arrival,
-                                           waiting.signal_centi_dbfs);
+  constexpr Duration kMostMoved = 20ms;
+
+  const NetworkTime time = waiting.time(context.now());
+  const ClockTable& clocks = context.clocks();
+  const auto calibrated = clocks.calibrate_at(
+      waiting.station(), waiting.arrival(clocks.rough_stamp(waiting.station(), time)),
+      waiting.signal_centi_dbfs());
   const auto* arrival = std::get_if<Arrival>(&calibrated);
-  if (arrival == nullptr) {
-    return std::nullopt;
+  if (arrival == nullptr || std::chrono::abs(arrival->time() - time) > kMostMoved) {
+    return false;
   }
-  return Leftover{arrival->time(),
-                  arrival->station(),
-                  static_cast<std::uint32_t>(std::min(arrival->variance_ns2(), kUselessNs2)) + 1,
-                  static_cast<std::uint16_t>(to_ms(arrival->calibration_age())),
-                  waiting.code,
-                  waiting.ident};
+  Leftover& leftover = list.emplace_back();
+  leftover.time = arrival->time();
+  leftover.station = arrival->station();
+  leftover.variance_ns2 =
+      static_cast<std::uint32_t>(std::min(arrival->variance_ns2(), kUselessNs2)) + 1;
+  leftover.calibration_age_ms = static_cast<std::uint16_t>(to_ms(arrival->calibration_age()));
+  leftover.code = waiting.code();
+  leftover.ident = waiting.ident();
+  return true;
 }
 
 struct Heard {
@@ -40,8 +50,7 @@ struct Heard {
   const Site* site = nullptr;
   const Waiting* waiting = nullptr;
   StationIndex station = 0;
-
-  [[nodiscard]] NetworkTime time() const { return waiting->time; }
+  NetworkTime time;
 };
 
 // A place and time from which a reply may have been sent.
@@ -57,6 +66,18 @@ struct Guess {
   return 1 + air.uniform + air.layered * refractivity(0.45 * height_m);
 }
 
+// For rows whose time at the epoch of `guess` is `epoch_ns`. It was sent within two seconds of
+// that.
+[[nodiscard]] inline Sending sending_of(const Guess& guess, std::uint32_t epoch_ns, Air air) {
+  const Eigen::Vector3f place_m = guess.position.cast<float>();
+  return {epoch_ns + static_cast<std::int32_t>(guess.sent_m * (1 / kLightMetresPerNs)),
+          place_m.x(),
+          place_m.y(),
+          place_m.z(),
+          static_cast<float>(slowness_from(guess.height_m, air)),
+          static_cast<float>(guess.tolerance_m)};
+}
+
 // Places in the burst, of different stations.
 using Members = boost::container::static_vector<std::uint32_t, kMostHearings>;
 
@@ -69,23 +90,22 @@ class Burst {
   // those of `context`. Both must outlive this.
   void fill(std::span<Waiting> run, const Context& context);
 
-  [[nodiscard]] Code code() const { return run_.front().code; }
+  [[nodiscard]] Code code() const { return run_.front().code(); }
   [[nodiscard]] Air air() const { return context_->air(); }
-  [[nodiscard]] NetworkTime epoch() const { return run_.front().time; }
+  [[nodiscard]] NetworkTime epoch() const { return epoch_; }
   [[nodiscard]] std::size_t size() const { return run_.size(); }
-  [[nodiscard]] double at_m(std::uint32_t place) const { return at_ns_[place] * kLightMetresPerNs; }
+  [[nodiscard]] double at_m(std::uint32_t place) const { return at_ns(place) * kLightMetresPerNs; }
   [[nodiscard]] Heard operator[](std::uint32_t place) const {
     const Waiting& waiting = run_[place];
-    return {at_m(place), &sites_[waiting.station], &waiting, waiting.station};
+    return {at_m(place), &sites_[waiting.station()], &waiting, waiting.station(),
+            waiting.time(epoch_)};
   }
   [[nodiscard]] Eigen::Vector3f station_of(std::uint32_t place) const {
-    return {x_m_[place], y_m_[place], z_m_[place]};  // Far out in space once it is taken.
+    return {columns_.x_m[place], columns_.y_m[place],
+            columns_.z_m[place]};  // Far out in space once it is taken.
   }
-  [[nodiscard]] IslandId island_of(std::uint32_t place) const {
-    return context_->clocks().island_of(run_[place].station);
-  }
-  [[nodiscard]] float station_spacing_m(std::uint32_t place) const {
-    return context_->sites().spacing_m(stations_[place]);
+  [[nodiscard]] const PlaceRow& row_of(std::uint32_t place) const {
+    return rows_[stations_[place]];
   }
   // It belongs to a group.
   [[nodiscard]] bool taken(std::uint32_t place) const {
@@ -117,8 +137,7 @@ class Burst {
   Company company_around(std::uint32_t seed);
 
   // Of those on the time scale of `seed`, the ones that are worth most. By rising time.
-  [[nodiscard]] Members choose_members(std::span<const std::uint32_t> gathered,
-                                       std::uint32_t seed) const;
+  [[nodiscard]] Members choose_members(std::span<const std::uint32_t> gathered, std::uint32_t seed);
 
   // The mean distance between other free receptions at a station, around those given.
   [[nodiscard]] double spacing_m(std::span<const std::uint32_t> group) const;
@@ -131,9 +150,10 @@ class Burst {
   [[nodiscard]] std::size_t free_count() const { return size() - taken_count_; }
 
  private:
-  [[nodiscard]] std::uint32_t first_from(std::int32_t at_ns) const;
-  template <class Test>
-  Company scan(std::uint32_t first, std::int32_t from_ns, const Eigen::Vector3f& from, Test test);
+  [[nodiscard]] std::uint32_t first_from(std::int32_t from_ns) const;
+  [[nodiscard]] std::int32_t at_ns(std::uint32_t place) const {
+    return columns_.ns_after(0, place);
+  }
   Company company_from(std::uint32_t first, std::uint32_t seed);
   [[nodiscard]] std::span<const std::uint32_t> without_rivals(std::size_t count,
                                                               const Guess& guess);
@@ -141,15 +161,16 @@ class Burst {
   const Context* context_ = nullptr;
   std::span<const Site> sites_;
   std::span<Waiting> run_;
-  // By place, with room to read a Quad from any.
-  std::vector<std::int32_t> at_ns_;
-  std::vector<float> x_m_;
-  std::vector<float> y_m_;
-  std::vector<float> z_m_;
+  NetworkTime epoch_;
+  const PlaceRow* rows_ = nullptr;
+  Columns columns_;
   std::vector<std::uint32_t> before_;
   std::vector<StationIndex> stations_;  // For clearing `last_at_`, once the run is gone.
   std::vector<std::uint32_t> last_at_;  // By StationIndex.
   std::vector<std::uint32_t> found_;
+  std::vector<std::uint32_t> chosen_;
+  std::vector<std::int32_t> worths_;
+  bool has_repeated_station_ = false;
   std::size_t taken_count_ = 0;
 };
 

@@ -45,6 +45,7 @@ class BurstGrouper {
   // `seed`. False if it is left in doubt, and nothing is taken.
   [[nodiscard]] bool plot_beyond_doubt(std::span<Waiting> run, std::uint32_t seed,
                                        const Guess& guess, Source* source);
+  [[nodiscard]] const Burst& burst() const { return burst_; }  // The last that was grouped.
 
  private:
   void try_sources();

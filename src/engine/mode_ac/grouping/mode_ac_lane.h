@@ -34,10 +34,6 @@ class ModeAcLane {
   }
 
  private:
-  void take_in(const Context& context, std::span<const ModeAcReception> receptions,
-               RefusalCounts& refusals);
-  void group(const Context& context, ModeAcOutput& output, RefusalCounts& refusals);
-
   LaneId id_ = 0;
   WaitingRoom room_;
   GroupingState grouping_;

@@ -74,8 +74,8 @@ Timing timing_of(const Leftover& heard, NetworkTime epoch, const std::optional<P
       context.sites().ground_m(heard.station)};
 }
 
-Timings timings_of(const Group& group, NetworkTime epoch, const std::optional<Prior>& near,
-                   const Context& context) {
+[[gnu::flatten]] Timings timings_of(const Group& group, NetworkTime epoch,
+                                    const std::optional<Prior>& near, const Context& context) {
   Timings timings;
   for (const Leftover& member : group) {
     timings.push_back(timing_of(member, epoch, near, context));

@@ -6,7 +6,6 @@
 namespace wam::engine {
 namespace {
 
-constexpr std::int32_t kHighestAltitudeFt = 62'700;  // Above this, pulse D2 is set.
 constexpr double kBalloonSigmaM = 1000;
 // A true altitude that is refused becomes a squawk, so a poor altimeter gets this much room.
 constexpr double kAltitudeAllowanceM = 60;
@@ -38,15 +37,12 @@ std::optional<Height> height_by_code(Code code, const Timings& timings, const Hi
 
 }  // namespace
 
-std::optional<std::int32_t> altitude_in_use_ft(Code code) {
-  const std::optional<std::int32_t> altitude_ft = gillham_altitude_ft(code);
-  return altitude_ft <= kHighestAltitudeFt ? altitude_ft : std::nullopt;
-}
-
 double agreement_chance(std::size_t size, std::size_t stations, double spacing_m) {
   return chance_of(size - kFewestArrivals, stations - kFewestArrivals,
                    spacing_m / kResidualWindowM);
 }
+
+Reply::Reply() = default;
 
 bool Reply::beyond_doubt() const {
   return members.size() >= kWellHeard && spacing_m > kThrongSpacingM;
@@ -58,14 +54,17 @@ bool Reply::stands_in_crowd() const {
          firm_in_crowd(timings, fix, height, checks);
 }
 
-std::variant<Reply, NoFix> solve_reply(const Burst& burst, const Members& members, const Hint& hint,
-                                       const Context& context, int& solves) {
+[[gnu::flatten]] std::variant<Reply, NoFix> solve_reply(const Burst& burst, const Members& members,
+                                                        const Hint& hint, const Context& context,
+                                                        int& solves) {
   std::variant<Reply, NoFix> result;
   auto& reply = std::get<Reply>(result);
   for (const std::uint32_t member : members) {
-    if (const auto calibrated = leftover_of(*burst[member].waiting, context.clocks())) {
+    context.clocks().prefetch_for_timing(burst[member].station);
+  }
+  for (const std::uint32_t member : members) {
+    if (append_calibrated(*burst[member].waiting, context, reply.group)) {
       reply.members.push_back(member);
-      reply.group.push_back(*calibrated);
     }
   }
   if (reply.group.size() < kFewestMembers) {

@@ -15,14 +15,21 @@ constexpr std::size_t kFewestMembers = 5;
 // Outside a throng, so many stations hardly ever agree by accident.
 constexpr std::size_t kWellHeard = 9;
 
+constexpr std::int32_t kHighestAltitudeFt = 62'700;  // Above this, pulse D2 is set.
+
 // Empty if `code` is no altitude, or one at which nothing flies.
-[[nodiscard]] std::optional<std::int32_t> altitude_in_use_ft(Code code);
+[[nodiscard]] inline std::optional<std::int32_t> altitude_in_use_ft(Code code) {
+  const std::optional<std::int32_t> altitude_ft = gillham_altitude_ft(code);
+  return altitude_ft <= kHighestAltitudeFt ? altitude_ft : std::nullopt;
+}
 
 // That `size` of `stations` agree by accident, beyond the four that fix the place, where the
 // receptions of other replies are `spacing_m` apart.
 [[nodiscard]] double agreement_chance(std::size_t size, std::size_t stations, double spacing_m);
 
 struct Reply {
+  Reply();  // Leaves the lists' room as it is.
+
   Members members;  // Those that the fix rests on.
   Group group;      // The same, calibrated.
   Timings timings;  // Those that it was solved from.

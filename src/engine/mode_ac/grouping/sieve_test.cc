@@ -50,12 +50,14 @@ std::optional<Guess> placed(const Ecef& sender, double late_m = 0) {
   };
   std::vector<Site> heard(sites.all().begin(), sites.all().end());
   std::ranges::sort(heard, {}, way_m);
-  FirstArrivals first(heard[0], {});
+  FirstArrivals first;
+  first.start(heard[0]);
   for (std::size_t i = 1; !first.is_full(); ++i) {
     first.offer((heard[i].position_ecef_m - heard[0].position_ecef_m).cast<float>(),
                 static_cast<float>(way_m(heard[i]) - way_m(heard[0]) - late_m));
   }
-  return first.place();
+  FirstArrivals::place_all({&first, 1}, {});
+  return first.guess() != nullptr ? std::optional(*first.guess()) : std::nullopt;
 }
 
 TEST(FirstArrivals, PlaceAReplyAtAnyHeightUnlessOneIsOfAnother) {
@@ -66,6 +68,11 @@ TEST(FirstArrivals, PlaceAReplyAtAnyHeightUnlessOneIsOfAnother) {
     EXPECT_LT(test_sky::horizontal_m(guess->position, sender), 10) << height_m;
     EXPECT_FALSE(placed(sender, -3000));
   }
+}
+
+TEST(FirstArrivals, PlaceNothingBeyondTheRadioHorizon) {
+  EXPECT_TRUE(placed(to_ecef(test_sky::place(560, 0, 19'000))));
+  EXPECT_FALSE(placed(to_ecef(test_sky::place(700, 0, 30'000))));
 }
 
 TEST(Sieve, PlotsEachCodeOnceASecondAndLeavesNothingOver) {

@@ -152,10 +152,10 @@ Height Source::height(NetworkTime time) const {
 }
 
 Guess Source::guess(const Heard& heard, Air air) const {
-  const Ecef position = position_at(heard.time());
+  const Ecef position = position_at(heard.time);
   const double path_m =
       (heard.site->position_ecef_m - position).norm() * slowness_from(height_m_, air);
-  return {position, height_m_, heard.at_m - path_m, tolerance_m(heard.time())};
+  return {position, height_m_, heard.at_m - path_m, tolerance_m(heard.time)};
 }
 
 std::size_t Source::find_signs(const Burst& burst, std::vector<Sign>& signs) {

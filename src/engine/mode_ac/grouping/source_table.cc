@@ -1,12 +1,11 @@
 #include "engine/mode_ac/grouping/source_table.h"
 
 #include <algorithm>
-#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <functional>
 
-#include "engine/mode_ac/grouping/quads.h"
 #include "engine/prefetch.h"
+#include "engine/select.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -14,6 +13,17 @@ namespace {
 
 // Four times what the busiest lane holds for a continent with dense radio.
 constexpr std::size_t kMostSources = 20'000;
+
+// The processor fetches the rest of a list by itself.
+template <class T>
+void prefetch_start(const std::vector<T>& list, std::size_t count) {
+  constexpr std::size_t kMostBytes = 1024;
+  prefetch(std::span(list.data(), std::min(count, kMostBytes / sizeof(T))));
+}
+
+Cell cell_at(const Eigen::Vector3f& place_m) {
+  return cell_of(place_m.x(), place_m.y(), place_m.z());
+}
 
 }  // namespace
 
@@ -32,18 +42,12 @@ void SourceTable::index(Shelf& shelf, std::size_t row) const {
   Key& key = row < shelf.keys.size() ? shelf.keys[row] : shelf.keys.emplace_back();
   key.fill(static_cast<std::uint16_t>(station_count_));
   std::ranges::copy(source.ears(), key.begin());
-  if (row == shelf.places.size() * Places::kCount) {
-    shelf.places.emplace_back().x_m.fill(kOutInSpaceM);
-  }
-  auto& [x_m, y_m, z_m] = shelf.places[row / Places::kCount];
-  x_m[row % Places::kCount] = source.last_position_m().x();
-  y_m[row % Places::kCount] = source.last_position_m().y();
-  z_m[row % Places::kCount] = source.last_position_m().z();
+  shelf.cells.resize(shelf.keys.size() + kScanOverrun);
+  shelf.cells[row] = cell_at(source.last_position_m());
 }
 
 void SourceTable::index_all(Shelf& shelf) const {
   shelf.keys.clear();
-  shelf.places.clear();
   for (std::size_t row = 0; row < shelf.sources.size(); ++row) {
     index(shelf, row);
   }
@@ -51,7 +55,7 @@ void SourceTable::index_all(Shelf& shelf) const {
 
 void SourceTable::open(Code code) {
   open_code_ = code;
-  open_ = static_cast<std::size_t>(std::ranges::lower_bound(codes_, code) - codes_.begin());
+  open_ = count_before(codes_, code, std::identity{});
 }
 
 std::size_t SourceTable::count() const {
@@ -83,34 +87,37 @@ std::span<Source* const> SourceTable::heard_by(const Burst& burst) {
   return {chosen, count};
 }
 
+std::span<const std::uint32_t> SourceTable::rows_near(const Ecef& position) const {
+  if (!has_open_shelf()) {
+    return {};
+  }
+  const Shelf& shelf = shelves_[open_];
+  thread_local std::vector<std::uint32_t> room;
+  room.resize(std::max(room.size(), shelf.cells.size()));
+  const std::span rows(room.data(), list_near({shelf.cells.data(), shelf.keys.size()},
+                                              cell_at(position.cast<float>()), room.data()));
+  for (const std::uint32_t row : rows) {
+    prefetch_value(shelf.sources[row]);
+  }
+  return rows;
+}
+
 Source* SourceTable::nearest(NetworkTime time, const Ecef& position, double height_sigma_m) {
   // No source flies further, or is further misplaced, while it lasts.
   constexpr float kFarM = 10'000;
+  static_assert(kFarM < kNearCellM);
 
-  if (!has_open_shelf()) {
-    return nullptr;
-  }
   const Eigen::Vector3f rough = position.cast<float>();
   Source* best = nullptr;
   double least = 1;
-  std::size_t first_row = 0;
-  for (const Places& some : shelves_[open_].places) {
-    const auto are_near = [&](std::size_t i) {
-      return squares_from(rough, &some.x_m[i], &some.y_m[i], &some.z_m[i]) < kFarM * kFarM;
-    };
-    const WholeQuad low = are_near(0);
-    const WholeQuad high = are_near(kQuadWidth);
-    for (std::uint32_t left = any(low | high) ? bits_of(low) | bits_of(high) << kQuadWidth : 0;
-         left != 0; left &= left - 1) {
-      Source& source = shelves_[open_].sources[first_row + std::countr_zero(left)];
-      const double apart = (source.position_at(time) - position).squaredNorm() /
-                           maths::square(source.tolerance_m(time) + height_sigma_m);
-      if (apart < least) {
-        least = apart;
-        best = &source;
-      }
+  for (const std::uint32_t row : rows_near(position)) {
+    Source& source = shelves_[open_].sources[row];
+    const double apart = (source.position_at(time) - position).squaredNorm() /
+                         maths::square(source.tolerance_m(time) + height_sigma_m);
+    if (apart < least && (source.last_position_m() - rough).squaredNorm() < kFarM * kFarM) {
+      least = apart;
+      best = &source;
     }
-    first_row += Places::kCount;
   }
   return best;
 }
@@ -136,26 +143,32 @@ Source* SourceTable::add() {
 
 void SourceTable::prefetch() const { engine::prefetch(std::span(codes_)); }
 
-void SourceTable::prefetch(std::span<const Code> codes) const {
-  constexpr std::size_t kMostKeys = 128;  // The processor fetches the rest of a list by itself.
-  constexpr std::size_t kMostPlaces = kMostKeys / Places::kCount;
-  constexpr std::size_t kMostSources = 3;
+void SourceTable::prefetch_shelves(std::span<const Code> codes, const auto& each) const {
+  constexpr std::size_t kFewSources = 3;
 
   boost::container::small_vector<const Shelf*, 64> wanted;
-  auto known = codes_.begin();
   for (const Code code : codes) {
-    known = std::find_if(known, codes_.end(), [code](Code one) { return one >= code; });
-    if (known != codes_.end() && *known == code) {
-      prefetch_value(*wanted.emplace_back(&shelves_[known - codes_.begin()]));
+    if (const std::size_t row = count_before(codes_, code, std::identity{});
+        row < codes_.size() && codes_[row] == code) {
+      prefetch_value(*wanted.emplace_back(&shelves_[row]));
     }
   }
   for (const Shelf* shelf : wanted) {
-    engine::prefetch(std::span(shelf->keys).first(std::min(shelf->keys.size(), kMostKeys)));
-    engine::prefetch(std::span(shelf->places).first(std::min(shelf->places.size(), kMostPlaces)));
-    if (shelf->sources.size() <= kMostSources) {
+    each(*shelf);
+    if (shelf->sources.size() <= kFewSources) {
       engine::prefetch(std::span(shelf->sources));
     }
   }
+}
+
+void SourceTable::prefetch_for_nearest(std::span<const Code> codes) const {
+  prefetch_shelves(codes,
+                   [](const Shelf& shelf) { prefetch_start(shelf.cells, shelf.keys.size()); });
+}
+
+void SourceTable::prefetch_for_bursts(std::span<const Code> codes) const {
+  prefetch_shelves(codes,
+                   [](const Shelf& shelf) { prefetch_start(shelf.keys, shelf.keys.size()); });
 }
 
 // An empty shelf stays, since a lane has only some forty codes.

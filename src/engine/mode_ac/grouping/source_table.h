@@ -37,8 +37,11 @@ class SourceTable {
 
   // Starts to fetch from memory what open() will need.
   void prefetch() const;
-  // And what heard_by() and nearest() will, for each of these rising codes.
-  void prefetch(std::span<const Code> codes) const;
+  // And what nearest() or heard_by() will, for each of these rising codes.
+  void prefetch_for_nearest(std::span<const Code> codes) const;
+  void prefetch_for_bursts(std::span<const Code> codes) const;
+  // And the sources that nearest() will look at.
+  void prefetch_near(const Ecef& position) const { static_cast<void>(rows_near(position)); }
 
   void expire(NetworkTime now);
 
@@ -50,22 +53,16 @@ class SourceTable {
   // all of its code's.
   using Key = std::array<std::uint16_t, Source::kMostEars>;
 
-  // Where some sources last were. Those past the last are out in space.
-  struct Places {
-    static constexpr std::size_t kCount = 8;
-
-    std::array<float, kCount> x_m{};
-    std::array<float, kCount> y_m{};
-    std::array<float, kCount> z_m{};
-  };
-
   // One code's, side by side.
   struct Shelf {
     std::vector<Key> keys;
-    std::vector<Places> places;
+    std::vector<Cell> cells;  // Where they last were, and the overrun of a scan.
     std::vector<Source> sources;
   };
 
+  void prefetch_shelves(std::span<const Code> codes, const auto& each) const;
+  // Of the open code. It starts to fetch them. Valid until the next call on this thread.
+  [[nodiscard]] std::span<const std::uint32_t> rows_near(const Ecef& position) const;
   void index(Shelf& shelf, std::size_t row) const;  // It may be one past the last so far.
   void index_all(Shelf& shelf) const;
   [[nodiscard]] bool has_open_shelf() const {

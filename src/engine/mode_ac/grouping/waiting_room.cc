@@ -6,7 +6,6 @@
 #include <tuple>
 #include <utility>
 
-#include "engine/cadence.h"
 #include "engine/prefetch.h"
 
 namespace wam::engine {
@@ -14,14 +13,22 @@ namespace {
 
 using Stage = Waiting::Stage;
 
-// A sort key holds the code, the nanoseconds since the oldest time allowed, and a place in a list.
-constexpr int kPlaceBits = 20;
-constexpr std::uint64_t kPlaceCount = std::uint64_t{1} << kPlaceBits;
-constexpr int kTimeBits = 32;
-static_assert(kOldestReport + kLongestFlight < Duration{std::int64_t{1} << kTimeBits});
+// In either list: a second of one code from a whole continent, none of it grouped.
+constexpr std::size_t kMostWaiting = 200'000;
+static_assert(kMostWaiting < 1U << kRowBits);
+
+// After a longer step of the time, an old reception's low bits could pass for a new one's.
+constexpr Duration kLongestStep = 2s;
+static_assert(2 * kOldestReport + kLongestStep < Duration{std::int64_t{1} << 32});
+
+template <class T>
+T* room_for(std::size_t count, std::vector<T>& kept) {
+  kept.resize(std::max(kept.size(), count));
+  return kept.data();
+}
 
 // No two are equal, so every processor gives one order.
-void sort_keys(std::span<std::uint64_t> keys) {
+void sort_keys(std::span<SortKey> keys) {
   constexpr std::size_t kFewestForVectors = 32;
   if (keys.size() < kFewestForVectors) {
     boost::sort::pdqsort_branchless(keys.begin(), keys.end());
@@ -31,20 +38,18 @@ void sort_keys(std::span<std::uint64_t> keys) {
   }
 }
 
-constexpr auto is_gone = [](const Waiting& waiting) { return waiting.stage == Stage::kGone; };
-
 // Of a reception that came twice, what has had its turn stays.
 std::span<Waiting> without_repeats(std::span<Waiting> run, RefusalCounts& refusals) {
   std::size_t count = 0;
   for (const Waiting& one : run) {
     std::size_t other = count;
-    while (other > 0 && one.time - run[other - 1].time < kSameReception &&
-           run[other - 1].station != one.station) {
+    while (other > 0 && one.after(run[other - 1]) < kSameReception &&
+           run[other - 1].station() != one.station()) {
       --other;
     }
-    if (other > 0 && run[other - 1].station == one.station && run[other - 1].arrival == one.arrival)
-        [[unlikely]] {
-      run[other - 1].stage = std::max(Stage{run[other - 1].stage}, Stage{one.stage});
+    if (other > 0 && run[other - 1].station() == one.station() &&
+        run[other - 1].stamp / 2 == one.stamp / 2) [[unlikely]] {
+      run[other - 1].stage = std::max(run[other - 1].stage, one.stage);
       ++refusals[Refusal::kRepeat];
     } else {
       run[count++] = one;
@@ -53,222 +58,252 @@ std::span<Waiting> without_repeats(std::span<Waiting> run, RefusalCounts& refusa
   return run.first(count);
 }
 
-// Each time is written as a difference from the one before, which halves the bytes.
-void write_list(const std::vector<Waiting>& list, serial::Writer& writer) {
-  writer.varint(list.size());
-  NetworkTime last;
-  for (const Waiting& waiting : list) {
-    writer.put(std::tuple(waiting.time - std::exchange(last, waiting.time),
-                          waiting.arrival.ns - waiting.time.ns, waiting.station,
-                          waiting.signal_centi_dbfs,
-                          static_cast<Code>(waiting.code + (waiting.ident ? kCodeCount : 0))));
+struct Calibrated {
+  NetworkTime time;
+  StationTime arrival;  // As its station would have stamped Mode S.
+  StationIndex station = 0;
+};
+
+// For a reception that no row covers.
+[[gnu::noinline]] std::optional<Calibrated> calibrated_in_full(const ModeAcReception& reception,
+                                                               const ClockTable& clocks,
+                                                               RefusalCounts& refusals) {
+  const std::optional<StationIndex> station = clocks.sites().index_of(reception.station);
+  const Duration late =
+      station && !clocks.mode_ac_late().empty() ? clocks.mode_ac_late()[*station] : 0ns;
+  const auto result = clocks.calibrate(reception.station, reception.arrival - late, 0);
+  if (const auto* reason = std::get_if<NoArrival>(&result)) {
+    const bool unknown =
+        *reason == NoArrival::kUnknownStation || *reason == NoArrival::kDisabledStation;
+    ++refusals[unknown ? Refusal::kUnknownStation : Refusal::kStaleCalibration];
+    return std::nullopt;
   }
+  return Calibrated{std::get<Arrival>(result).time(), reception.arrival - late,
+                    std::get<Arrival>(result).station()};
 }
 
-std::vector<Waiting> read_list(Stage stage, serial::Reader& reader) {
-  using Written = std::tuple<std::int64_t, std::int64_t, StationIndex, std::int16_t, Code>;
-  const auto sum = [&reader](std::int64_t from_ns, std::int64_t step_ns) {
-    std::int64_t sum_ns = 0;
-    if (__builtin_add_overflow(from_ns, step_ns, &sum_ns) || sum_ns < 0) {
-      reader.fail();
+// What a look has not taken, sorted out by its stage.
+class Remains {
+ public:
+  explicit Remains(WaitingColumns& fresh) : fresh_(fresh) {}
+
+  // Few are still new. A branch on the other stages would be mispredicted.
+  void add(std::span<const Waiting> some) {
+    fresh_.make_room(some.size());
+    Waiting* const list = room_for(count_ + some.size(), memory());
+    std::size_t count = count_;
+    for (const Waiting& one : some) {
+      list[count] = one;
+      count += static_cast<int>(one.stage == Stage::kDue) |
+               static_cast<int>(one.stage == Stage::kLeftOver);
+      if (one.stage == Stage::kNew) [[unlikely]] {
+        fresh_.set(fresh_.size++, one);
+      }
     }
-    return sum_ns;
-  };
-  std::vector<Waiting> list;
-  NetworkTime time;
-  for (const auto& [after_ns, ahead_ns, station, signal, code] :
-       reader.next<std::vector<Written>>()) {
-    time.ns = sum(time.ns, after_ns);
-    list.push_back(Waiting{time,
-                           {sum(time.ns, ahead_ns)},
-                           station,
-                           signal,
-                           static_cast<Code>(code % kCodeCount),
-                           stage,
-                           code >= kCodeCount});
+    count_ = count;
   }
-  return list;
-}
+  // Valid until the next look on this thread.
+  [[nodiscard]] std::span<Waiting> left_over() const { return {memory().data(), count_}; }
+
+ private:
+  static std::vector<Waiting>& memory() {
+    thread_local std::vector<Waiting> list;
+    return list;
+  }
+
+  WaitingColumns& fresh_;
+  std::size_t count_ = 0;
+};
 
 }  // namespace
 
-std::span<Waiting> first_run(std::span<Waiting> sorted) {
-  std::size_t end = 1;
-  while (end < sorted.size() && sorted[end].code == sorted[0].code &&
-         sorted[end].time - sorted[end - 1].time < kLongestFlight) {
-    ++end;
+[[gnu::flatten]] void WaitingRoom::take_in(std::span<const ModeAcReception> receptions,
+                                           const Context& context, RefusalCounts& refusals) {
+  const NetworkTime now = context.now();
+  std::size_t expired = left_over_.expire(now);
+  if (std::chrono::abs(now - std::exchange(now_, now)) > kLongestStep) {
+    expired += std::exchange(fresh_.size, 0);
   }
-  return sorted.first(end);
-}
-
-std::span<const Waiting> WaitingRoom::look(NetworkTime now, NetworkTime horizon,
-                                           const Visitor& visit, RefusalCounts& refusals,
-                                           const Filter& filter, std::size_t fewest) {
-  thread_local std::vector<Waiting> kept_for_memory;
-  std::vector<Waiting>& leftovers = kept_for_memory;
-  leftovers.clear();
-  NetworkTime earliest = now;
-  std::span<Waiting> rest = take_ripe(now - kOldestReport, horizon);
-  if (filter) {
-    rest = filter(rest);
+  if (expired > 0) {
+    refusals[Refusal::kUngrouped] += expired;
   }
-  while (!rest.empty()) {
-    const bool is_visited =
-        may_begin_run(rest, fewest) || rest.front().time - kLongestFlight < looked_through_;
-    std::span<Waiting> run = is_visited ? first_run(rest) : rest.first(1);
-    rest = rest.subspan(run.size());
-    if (is_visited && run.front().stage == Stage::kDue) {
-      run = without_repeats(with_earlier_leftovers(run), refusals);
-      visit(run);
+  if (fresh_.size + receptions.size() > kMostWaiting) {
+    refusals[Refusal::kOverflow] += fresh_.size + receptions.size() - kMostWaiting;
+    receptions = receptions.first(kMostWaiting - fresh_.size);
+  }
+  fresh_.make_room(receptions.size());
+  const ClockTable& clocks = context.clocks();
+  const std::span<const ClockRow> rows = clocks.clock_rows();
+  const NetworkTime oldest = now - kOldestReport;
+  std::uint32_t* const at_ns = fresh_.at_ns.data();
+  std::uint32_t* const tags = fresh_.tag.data();
+  std::uint32_t* const stamps = fresh_.stamp.data();
+  std::size_t size = fresh_.size;
+  std::size_t too_late = 0;
+  const auto add = [&](const ModeAcReception& reception, const Calibrated& own) {
+    if (static_cast<std::uint64_t>((own.time - oldest).count()) > 2 * kOldestReport.count())
+        [[unlikely]] {
+      ++too_late;
+      return;
     }
-    earliest = std::min(earliest, run.front().time);
-    for (const Waiting& waiting : run) {
-      if (waiting.stage != Stage::kGone) {
-        (waiting.stage == Stage::kNew ? fresh_ : leftovers).push_back(waiting);
-      }
-    }
-  }
-  keep(leftovers, earliest, refusals);
-  looked_through_ = horizon;
-  std::erase_if(leftovers, [](const Waiting& waiting) { return waiting.stage != Stage::kDue; });
-  return leftovers;
-}
-
-// By code, and then by time. Valid until the next call on this thread.
-std::span<Waiting> WaitingRoom::take_ripe(NetworkTime oldest, NetworkTime horizon) {
-  static_assert(kMostWaiting < kPlaceCount);
-  thread_local std::vector<std::uint64_t> all_keys;
-  thread_local std::vector<Waiting> all_ripe;
-  thread_local std::vector<Waiting> all_sorted;
-  if (all_keys.size() < fresh_.size()) {
-    all_keys.resize(fresh_.size());
-    all_ripe.resize(fresh_.size());
-    all_sorted.resize(fresh_.size());
-  }
-  const std::span<Waiting> fresh = fresh_;
-  std::uint64_t* const keys = all_keys.data();
-  Waiting* const ripe = all_ripe.data();
-  Waiting* const sorted = all_sorted.data();
-
-  // Written without a branch on the time, which would be mispredicted.
-  const auto since_ns = [oldest](const Waiting& waiting) {
-    return static_cast<std::uint64_t>((waiting.time - oldest).count());
+    const Waiting waiting = Waiting::of(reception, own.station, own.arrival, own.time);
+    at_ns[size] = waiting.at_ns;
+    tags[size] = waiting.tag;
+    stamps[size++] = waiting.stamp;
   };
-  const auto ripe_ns =
-      static_cast<std::uint64_t>(std::max(horizon + kLongestFlight - oldest, 0ns).count());
-  std::size_t count = 0;
-  std::size_t kept = 0;
-  for (const Waiting& waiting : fresh) {
-    const std::uint64_t since = since_ns(waiting);
-    keys[count] = (std::uint64_t{waiting.code} << kTimeBits | since) << kPlaceBits | count;
-    const bool is_ripe = since < ripe_ns;
-    ripe[count] = waiting;
-    fresh[kept] = waiting;
-    count += static_cast<std::size_t>(is_ripe);
-    kept += static_cast<std::size_t>(!is_ripe);
+  for (const ModeAcReception& reception : receptions) {
+    const ClockRow& row = rows[reception.station & (rows.size() - 1)];
+    if (row.covers(reception.station, reception.arrival)) [[likely]] {
+      add(reception, {row.to_network(reception.arrival), reception.arrival - Duration{row.late_ns},
+                      row.station});
+    } else if (const auto own = calibrated_in_full(reception, clocks, refusals)) {
+      add(reception, *own);
+    }
   }
-  fresh_.resize(kept);
-  for (Waiting& waiting : std::span(ripe, count)) {
-    waiting.stage = static_cast<Stage>(waiting.time <= horizon);
+  if (too_late > 0) {
+    refusals[Refusal::kTooLate] += too_late;
   }
-  sort_keys({keys, count});
-  for (std::size_t i = 0; i < count; ++i) {
-    sorted[i] = ripe[keys[i] % kPlaceCount];
-  }
-  return {sorted, count};
+  fresh_.size = size;
 }
 
-// Takes them out of their list. Valid until the next call on this thread.
+std::span<const Waiting> WaitingRoom::look(NetworkTime horizon, const Visitor& visit,
+                                           RefusalCounts& refusals, const Filter& filter,
+                                           std::size_t fewest) {
+  Ripe ripe = take_ripe(horizon, refusals);
+  if (filter) {
+    filter(ripe);
+  }
+  left_over_.prefetch_newest();
+  // A *run* has one code, and no gap as long as a reply's flight.
+  thread_local std::vector<Waiting> all_sorted;
+  thread_local std::vector<std::uint32_t> all_starts;
+  thread_local std::vector<std::uint32_t> all_visited;
+  Waiting* const sorted = room_for(ripe.size(), all_sorted);
+  std::uint32_t* const starts = room_for(ripe.size() + 1, all_starts);
+  std::uint32_t* const visited = room_for(ripe.size(), all_visited);
+  std::uint32_t runs = ripe.size() > 0 ? 1 : 0;
+  starts[0] = 0;
+  for (std::uint32_t place = 0; place < ripe.size(); ++place) {
+    ripe.copy(place, sorted[place]);
+    starts[runs] = place;
+    runs +=
+        static_cast<int>(ripe.ns_between(std::max(place, 1U) - 1, place) >= kLongestFlight.count());
+  }
+  starts[runs] = static_cast<std::uint32_t>(ripe.size());
+  const Duration met_earlier = looked_through_ + kLongestFlight - horizon;
+  std::size_t visits = 0;
+  for (std::uint32_t run = 0; run < runs; ++run) {
+    const Duration first = sorted[starts[run]].after(horizon);
+    visited[visits] = run;
+    visits += (static_cast<int>(starts[run + 1] - starts[run] >= fewest) |
+               static_cast<int>(first < met_earlier)) &
+              static_cast<int>(first <= 0ns);
+  }
+
+  Remains remains(fresh_);
+  Waiting* done = sorted;
+  for (const std::uint32_t run : std::span(visited, visits)) {
+    const std::span<Waiting> own(sorted + starts[run], sorted + starts[run + 1]);
+    const std::span<Waiting> joined = without_repeats(with_earlier_leftovers(own), refusals);
+    visit(joined);
+    if (joined.data() != own.data() || joined.size() != own.size()) {
+      remains.add({done, own.data()});
+      remains.add(joined);
+      done = own.data() + own.size();
+    }
+  }
+  remains.add({done, sorted + ripe.size()});
+  looked_through_ = horizon;
+
+  const std::span<Waiting> left_over = remains.left_over();
+  if (left_over_.size() + left_over.size() > kMostWaiting) {
+    refusals[Refusal::kOverflow] += left_over.size();
+  } else {
+    left_over_.keep(left_over, now_);
+  }
+  return {left_over.begin(),
+          std::ranges::remove(left_over, Stage::kLeftOver, &Waiting::stage).begin()};
+}
+
+// Valid until the next call on this thread.
+Ripe WaitingRoom::take_ripe(NetworkTime horizon, RefusalCounts& refusals) {
+  thread_local WaitingColumns kept_for_memory;
+  thread_local std::vector<SortKey> all_keys;
+  WaitingColumns& ripe = kept_for_memory;
+  const std::size_t total = fresh_.size;
+  ripe.size = 0;
+  ripe.make_room(total);
+  SortKey* const keys = room_for(ripe.at_ns.size(), all_keys);
+  const NetworkTime oldest = now_ - kOldestReport;
+  const auto ns_until = [oldest](NetworkTime time) {
+    return static_cast<std::uint32_t>(std::max(time - oldest, 0ns).count());
+  };
+  take_earliest(fresh_,
+                {static_cast<std::uint32_t>(oldest.ns), ns_until(horizon + kLongestFlight),
+                 ns_until(now_ + kOldestReport + 1ns)},
+                ripe, keys);
+  if (const std::size_t stale = total - ripe.size - fresh_.size) {
+    refusals[Refusal::kUngrouped] += stale;
+  }
+  sort_keys({keys, ripe.size});
+  return {{keys, ripe.size}, &ripe, horizon};
+}
+
+// Valid until the next call on this thread.
 std::span<Waiting> WaitingRoom::with_earlier_leftovers(std::span<Waiting> run) {
-  const NetworkTime from = run.front().time - kLongestFlight;
+  const NetworkTime from = run.front().time(now_) - kLongestFlight;
   if (from >= looked_through_) {
     return run;
   }
   thread_local std::vector<Waiting> recalled;
   thread_local std::vector<Waiting> joined;
-  recalled.clear();
-  for (auto kept = std::ranges::upper_bound(left_over_, from, {}, &Waiting::time);
-       kept != left_over_.end() && kept->time < run.back().time + kLongestFlight; ++kept) {
-    if (kept->code == run.front().code && kept->stage != Stage::kGone) {
-      recalled.push_back(*kept);
-      kept->stage = Stage::kGone;
-    }
-  }
+  left_over_.recall(run.front().code(), from, run.back().time(now_) + kLongestFlight, recalled);
   if (recalled.empty()) {
     return run;
   }
   joined.resize(run.size() + recalled.size());
-  std::ranges::merge(recalled, run, joined.begin(), {}, &Waiting::time, &Waiting::time);
+  std::ranges::merge(recalled, run, joined.begin(), [](const Waiting& one, const Waiting& other) {
+    return one.after(other) < 0ns;
+  });
   return joined;
 }
 
-// Only what is new is sorted, and then merged with the part of the old that it reaches into.
-void WaitingRoom::keep(std::span<const Waiting> leftovers, NetworkTime changed_from,
-                       RefusalCounts& refusals) {
-  auto changed = left_over_.end();
-  while (changed != left_over_.begin() && (changed - 1)->time >= changed_from) {
-    --changed;
-  }
-  const std::ptrdiff_t unchanged = changed - left_over_.begin();
-  left_over_.erase(std::remove_if(changed, left_over_.end(), is_gone), left_over_.end());
-  if (left_over_.size() + leftovers.size() > kMostWaiting) {
-    refusals[Refusal::kOverflow] += leftovers.size();
-    return;
-  }
-  thread_local std::vector<std::uint64_t> keys;
-  keys.clear();
-  for (const Waiting& waiting : leftovers) {
-    keys.push_back(static_cast<std::uint64_t>((waiting.time - changed_from).count()) << kPlaceBits |
-                   keys.size());
-  }
-  sort_keys(keys);
-  // From the back, which needs no other memory and stops where the new ones do.
-  std::ptrdiff_t old = std::ssize(left_over_);
-  left_over_.resize(left_over_.size() + leftovers.size());
-  for (auto place = left_over_.rbegin(); !keys.empty(); ++place) {
-    const Waiting& last = leftovers[keys.back() % kPlaceCount];
-    if (old > unchanged && last.time < left_over_[old - 1].time) {
-      *place = left_over_[--old];
-    } else {
-      *place = last;
-      place->stage = Stage::kLeftOver;
-      keys.pop_back();
-    }
-  }
-}
-
 void WaitingRoom::prefetch() const {
-  constexpr std::size_t kAhead = 32;  // The processor fetches the rest of a list by itself.
-  engine::prefetch(std::span(fresh_).last(std::min(fresh_.size(), kAhead)));
-  engine::prefetch(std::span(left_over_).last(std::min<std::size_t>(left_over_.size(), 1)));
-}
-
-void WaitingRoom::expire(NetworkTime now, RefusalCounts& refusals) {
-  const auto stale = [now](const Waiting& waiting) {
-    return std::chrono::abs(now - waiting.time) > kOldestReport;
-  };
-  if (const std::size_t dropped = std::erase_if(fresh_, stale) + std::erase_if(left_over_, stale)) {
-    refusals[Refusal::kUngrouped] += dropped;
+  // The processor fetches the rest of a list by itself.
+  constexpr std::size_t kAhead = 32;
+  for (const auto* column : {&fresh_.at_ns, &fresh_.tag, &fresh_.stamp}) {
+    engine::prefetch(std::span(*column).first(std::min(fresh_.size, kAhead)));
+    prefetch_line(column->data() + fresh_.size);
   }
+  left_over_.prefetch(looked_through_);
 }
 
 void WaitingRoom::write(serial::Writer& writer) const {
-  writer.put(looked_through_);
-  write_list(fresh_, writer);
-  write_list(left_over_, writer);
+  writer.put(std::tie(now_, looked_through_, left_over_));
+  writer.varint(fresh_.size);
+  for (const auto* column : {&fresh_.at_ns, &fresh_.tag, &fresh_.stamp}) {
+    writer.raw(column->data(), fresh_.size * sizeof(std::uint32_t));
+  }
 }
 
 void WaitingRoom::read(serial::Reader& reader) {
-  reader.get(looked_through_);
-  fresh_ = read_list(Stage::kNew, reader);
-  left_over_ = read_list(Stage::kLeftOver, reader);
-  for (const auto* list : {&fresh_, &left_over_}) {
-    for (const Waiting& waiting : *list) {
-      highest_loaded_ = std::max(highest_loaded_, waiting.station);
-    }
-  }
-  if (fresh_.size() > kMostWaiting || !std::ranges::is_sorted(left_over_, {}, &Waiting::time)) {
+  *this = {};
+  auto saved = std::tie(now_, looked_through_, left_over_);
+  reader.get(saved);
+  const std::uint64_t size = reader.varint();
+  if (size > std::min<std::uint64_t>(kMostWaiting, reader.left()) || now_.ns < 0 ||
+      looked_through_.ns < 0) {
     reader.fail();
+    return;
+  }
+  fresh_.make_room(size);
+  fresh_.size = size;
+  for (auto* column : {&fresh_.at_ns, &fresh_.tag, &fresh_.stamp}) {
+    reader.raw(column->data(), size * sizeof(std::uint32_t));
+  }
+  highest_loaded_ = left_over_.highest_station();
+  for (std::size_t row = 0; row < size; ++row) {
+    highest_loaded_ = std::max<StationIndex>(highest_loaded_, fresh_[row].station());
   }
 }
 

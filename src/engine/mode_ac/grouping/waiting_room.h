@@ -1,52 +1,55 @@
 // The Mode A/C receptions of one lane that are in no group yet.
 //
-// A reception is looked at once the prompt links have had time to deliver its companions. What is
-// then left over may stay until it is too old for a report, so that a late link can still complete
-// it. All codes share two flat lists, because a lane hears each code too seldom to keep a list of
-// its own in the processor's cache.
+// A reception is looked at once the prompt links have had time to deliver its companions. All codes
+// share one flat list, because a lane hears each code too seldom to keep a list of its own in the
+// processor's cache.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <span>
 #include <vector>
 
 #include "base/serial.h"
-#include "engine/calibration/sites.h"
-#include "engine/lane_input.h"
+#include "engine/calibration/context.h"
 #include "engine/mode_ac/grouping/flight.h"
-#include "engine/prefetch.h"
+#include "engine/mode_ac/grouping/leftover_log.h"
+#include "engine/mode_ac/grouping/scans.h"
 #include "engine/refusal.h"
-#include "geo/time.h"
-#include "radio/mode_ac.h"
 
 namespace wam::engine {
 
-struct Waiting {
-  enum class Stage : Code {
-    kNew,       // Its turn is yet to come.
-    kDue,       // This is its turn.
-    kLeftOver,  // It has had its turn.
-    kGone,
-  };
+// The receptions of one look, by code and then by time. Only their keys are sorted.
+struct Ripe {
+  std::span<SortKey> keys;
+  const WaitingColumns* unsorted = nullptr;
+  NetworkTime horizon;
 
-  NetworkTime time;  // For grouping only: a group is calibrated afresh, with one table.
-  StationTime arrival;
-  StationIndex station = 0;
-  std::int16_t signal_centi_dbfs = 0;
-  Code code : 12 = 0;
-  Stage stage : 3 = Stage::kNew;
-  bool ident : 1 = false;
+  [[nodiscard]] std::size_t size() const { return keys.size(); }
+  [[nodiscard]] std::size_t row(std::size_t place) const { return keys[place] % (1U << kRowBits); }
+  // Writes in place, which spares a stalled copy.
+  void copy(std::size_t place, Waiting& to) const {
+    const Waiting waiting = (*unsorted)[row(place)];
+    to.at_ns = waiting.at_ns;
+    to.tag = waiting.tag;
+    to.stamp = waiting.stamp;
+    to.stage = static_cast<Waiting::Stage>(waiting.after(horizon) <= 0ns);
+  }
+  [[nodiscard]] std::uint16_t station(std::size_t place) const {
+    return (*unsorted)[row(place)].station();
+  }
+  [[nodiscard]] NetworkTime time(std::size_t place) const {
+    return (*unsorted)[row(place)].time(horizon);
+  }
+  [[nodiscard]] bool is_due(std::size_t place) const { return time(place) <= horizon; }
+  [[nodiscard]] Code code(std::size_t place) const {
+    return static_cast<Code>(keys[place] >> (32 + kRowBits));
+  }
+  // Seconds, if their codes differ.
+  [[nodiscard]] std::uint64_t ns_between(std::size_t earlier, std::size_t later) const {
+    return (keys[later] >> kRowBits) - (keys[earlier] >> kRowBits);
+  }
 };
-
-// The receptions at the front that have one code, and no gap as long as a reply's flight.
-[[nodiscard]] std::span<Waiting> first_run(std::span<Waiting> sorted);
-// False if that run is sure to have under `count`.
-[[nodiscard]] inline bool may_begin_run(std::span<const Waiting> sorted, std::size_t count) {
-  return sorted.size() >= count && sorted[count - 1].code == sorted.front().code &&
-         sorted[count - 1].time - sorted.front().time < static_cast<int>(count) * kLongestFlight;
-}
 
 // A plain value that serial.h can encode. Start another when the network description changes.
 class WaitingRoom {
@@ -54,61 +57,37 @@ class WaitingRoom {
   // Receptions of one code, by rising time and without repeats: some that are due, and all within
   // a reply's flight of them. The visitor marks as gone those that need not stay.
   using Visitor = std::function<void(std::span<Waiting>)>;
-  // Is given all of a look's receptions first, by code and then by time, and returns those that
-  // are left.
-  using Filter = std::function<std::span<Waiting>(std::span<Waiting>)>;
+  // Is given all of a look's receptions first, and leaves the keys of those that it does not take.
+  using Filter = std::function<void(Ripe&)>;
 
-  // `station` and `time` are the reception's, calibrated. False if too many are waiting.
-  bool add(const ModeAcReception& reception, StationIndex station, NetworkTime time) {
-    if (fresh_.size() >= kMostWaiting) {
-      return false;
-    }
-    Waiting& waiting = fresh_.emplace_back();  // Filled in place, which spares a stalled copy.
-    waiting.time = time;
-    waiting.arrival = reception.arrival;
-    waiting.station = station;
-    waiting.signal_centi_dbfs = reception.signal_centi_dbfs;
-    waiting.code = reception.code();
-    waiting.stage = Waiting::Stage::kNew;  // With all three set, none is read back.
-    waiting.ident = reception.pulses >= kCodeCount;
-    return true;
-  }
+  // Call in each tick, before look(). Drops what is too old for a report.
+  void take_in(std::span<const ModeAcReception> receptions, const Context& context,
+               RefusalCounts& refusals);
 
-  // Gives their turn to the receptions up to `horizon`, which is not after `now`. Runs of under
+  // Gives their turn to the receptions up to `horizon`, which is not after the tick. Runs of under
   // `fewest` may go unvisited. Returns those whose turn has left them over, which are valid until
   // the next call on this thread.
-  std::span<const Waiting> look(NetworkTime now, NetworkTime horizon, const Visitor& visit,
-                                RefusalCounts& refusals, const Filter& filter = {},
-                                std::size_t fewest = 1);
+  std::span<const Waiting> look(NetworkTime horizon, const Visitor& visit, RefusalCounts& refusals,
+                                const Filter& filter = {}, std::size_t fewest = 1);
 
-  // Starts to fetch from memory what add() and look() will need.
+  // Starts to fetch from memory what take_in() and look() will need.
   void prefetch() const;
-  // The rest of that, a little with each reception of the tick, counted from 0.
-  void prefetch_with(std::size_t reception) const {
-    prefetch_line(fresh_.data() + std::min(5 * reception / 2, fresh_.capacity()));
-  }
 
   // False if it was loaded with stations that `sites` lacks.
   [[nodiscard]] bool fits(const Sites& sites) const { return highest_loaded_ < sites.size(); }
-
-  // Drops the receptions that are too old for a report.
-  void expire(NetworkTime now, RefusalCounts& refusals);
 
   void write(serial::Writer& writer) const;
   void read(serial::Reader& reader);
 
  private:
-  // In either list: a second of one code from a whole continent, none of it grouped.
-  static constexpr std::size_t kMostWaiting = 200'000;
-
-  [[nodiscard]] std::span<Waiting> take_ripe(NetworkTime oldest, NetworkTime horizon);
+  [[nodiscard]] Ripe take_ripe(NetworkTime horizon, RefusalCounts& refusals);
   [[nodiscard]] std::span<Waiting> with_earlier_leftovers(std::span<Waiting> run);
-  void keep(std::span<const Waiting> leftovers, NetworkTime changed_from, RefusalCounts& refusals);
 
   StationIndex highest_loaded_ = 0;
+  NetworkTime now_;
   NetworkTime looked_through_;
-  std::vector<Waiting> fresh_;      // In no order.
-  std::vector<Waiting> left_over_;  // By rising time.
+  WaitingColumns fresh_;  // In no order.
+  LeftoverLog left_over_;
 };
 
 }  // namespace wam::engine

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "engine/calibration/ideal_context.h"
+#include "engine/mode_ac/grouping/burst.h"
+
 namespace wam::engine {
 namespace {
 
@@ -12,26 +15,55 @@ using Stations = std::vector<StationId>;
 
 constexpr NetworkTime kStart{1'800'000'000'000'000'000};
 
+// Each station's clock is 7 us behind the one before. The ids share their low bits.
 class Room : public testing::Test {
  protected:
+  static constexpr StationId kIdStep = 512;
+
+  Room() {
+    Network network;
+    for (StationId station = 1; station <= 4; ++station) {
+      network.stations.push_back({station * kIdStep + station / 4, "", {50.0 + station, 8, 0}});
+    }
+    sites = std::make_shared<const Sites>(std::make_shared<const Network>(network));
+  }
+
   void hear(StationId station, Code code, Duration at) {
-    const NetworkTime time = kStart + at;
-    ASSERT_TRUE(
-        room.add({{time.ns - 7000 * std::int64_t{station}}, station, -2000, code}, station, time));
+    heard.push_back({{(kStart + at - station * 7us).ns}, (*sites)[station - 1].id, -2000, code});
+  }
+
+  Context context_at(Duration now) const {
+    Context::Parts parts = ideal_parts(sites, {1, WallTime{kStart.ns} + now});
+    std::vector<StationClock> clocks = ideal_clocks(*sites, parts.tick.time, 20);
+    for (int station = 0; StationClock & clock : clocks) {
+      clock.network_at = clock.network_at + ++station * 7us + clocks_moved;
+    }
+    parts.clocks = std::make_shared<const ClockTable>(sites, clocks);
+    return Context(parts);
   }
 
   // The stations of each run. Nothing is grouped.
   std::vector<Stations> look(Duration horizon) {
+    const Context context = context_at(horizon + 100ms);
     std::vector<Stations> runs;
     const auto visit = [&](std::span<Waiting> run) {
-      std::ranges::transform(run, std::back_inserter(runs.emplace_back()), &Waiting::station);
+      Stations& stations = runs.emplace_back();
+      for (const Waiting& waiting : run) {
+        stations.push_back(waiting.station() + 1);
+        append_calibrated(waiting, context, calibrated);
+      }
     };
-    room.look(kStart + horizon + 100ms, kStart + horizon, visit, refusals);
+    room.take_in(std::exchange(heard, {}), context, refusals);
+    room.look(kStart + horizon, visit, refusals);
     return runs;
   }
 
+  std::shared_ptr<const Sites> sites;
+  std::vector<ModeAcReception> heard;
+  Duration clocks_moved{};
   WaitingRoom room;
   RefusalCounts refusals;
+  std::vector<Leftover> calibrated;
 };
 
 TEST_F(Room, DividesByCodeAndByGapsAndSortsByTime) {
@@ -56,8 +88,35 @@ TEST_F(Room, ALateReceptionMeetsItsCompanionsUntilTheyAreTooOld) {
   look(25ms);
   hear(3, 07000, 9900us);
   EXPECT_THAT(look(800ms), ElementsAre(Stations{3, 1}));
-  room.expire(kStart + 2s, refusals);
+  look(2200ms);
   EXPECT_EQ(refusals[Refusal::kUngrouped], 3U);
+}
+
+TEST_F(Room, AGroupIsCalibratedWithTheNewestTableUnlessAClockHasBeenFoundFarAway) {
+  hear(1, 07000 + kCodeCount, 10ms);
+  hear(4, 07000, 40ms);
+  look(0ms);
+  clocks_moved = 3ns;
+  look(25ms);
+  clocks_moved = 100ms;
+  EXPECT_THAT(look(50ms), ElementsAre(Stations{4}));
+  ASSERT_EQ(calibrated.size(), 1U);
+  EXPECT_EQ(calibrated[0].time, kStart + 10ms + 3ns);
+  EXPECT_EQ(calibrated[0].code, 07000);
+  EXPECT_TRUE(calibrated[0].ident);
+}
+
+// Only the low 32 bits of its time are kept.
+TEST_F(Room, NothingComesBackAfterAPause) {
+  constexpr Duration kRound{std::int64_t{1} << 32};
+  hear(1, 07000, 10ms);
+  hear(2, 07000, 40ms);
+  look(25ms);
+  hear(3, 07000, kRound + 10ms);
+  look(kRound + 25ms);
+  hear(4, 07000, kRound + 10100us);
+  EXPECT_THAT(look(kRound + 50ms), ElementsAre(Stations{3, 4}));
+  EXPECT_EQ(refusals[Refusal::kUngrouped], 2U);
 }
 
 TEST_F(Room, ARepeatIsCountedAndNotSeen) {
@@ -73,7 +132,10 @@ TEST_F(Room, ARepeatIsCountedAndNotSeen) {
 TEST_F(Room, ALoadedCopyGoesOnAlike) {
   hear(1, 07000, 10ms);
   hear(2, 07000, 40ms);
+  hear(4, 07000, 10200us);
   look(25ms);
+  hear(2, 07000, 9900us);
+  look(26ms);
   serial::Writer writer;
   writer.put(room);
   const Bytes saved = writer.take();
@@ -81,7 +143,7 @@ TEST_F(Room, ALoadedCopyGoesOnAlike) {
   room = reader.next<WaitingRoom>();
   ASSERT_TRUE(reader.ok());
   hear(3, 07000, 10100us);
-  EXPECT_THAT(look(50ms), ElementsAre(Stations{1, 3}, Stations{2}));
+  EXPECT_THAT(look(50ms), ElementsAre(Stations{2, 1, 3, 4}, Stations{2}));
 }
 
 }  // namespace
