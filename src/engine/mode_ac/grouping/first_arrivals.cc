@@ -1,8 +1,10 @@
 #include "engine/mode_ac/grouping/first_arrivals.h"
 
 #include <algorithm>
+#include <cstring>
 
-#include "engine/packs.h"
+#include "engine/solving/quad.h"
+#include "engine/wide.h"
 
 namespace wam::engine {
 namespace {
@@ -11,31 +13,39 @@ constexpr double kMiddleHeightM = 5000;
 constexpr float kHighestM = 20'000;
 constexpr float kToleranceM = 120;
 
-// One number for each first arrival, of as many replies as a pack holds.
-using Column = std::array<Floats, FirstArrivals::kOthers>;
-using Triple = std::array<Floats, 3>;
+// One number for each first arrival, of as many replies as a Quad holds.
+using Column = std::array<Quad, FirstArrivals::kOthers>;
+using Triple = std::array<Quad, 3>;
 
-Floats dot(const Column& a, const Column& b) {
+Quad square(Quad values) { return values * values; }
+
+Quad quad_at(const float* first) {
+  Quad values;
+  std::memcpy(&values, first, sizeof values);
+  return values;
+}
+
+Quad dot(const Column& a, const Column& b) {
   return ((a[0] * b[0] + a[1] * b[1]) + (a[2] * b[2] + a[3] * b[3])) +
          ((a[4] * b[4] + a[5] * b[5]) + (a[6] * b[6] + a[7] * b[7]));
 }
 
-Floats dot(const Triple& a, const Triple& b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; }
+Quad dot(const Triple& a, const Triple& b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; }
 
 // The least-squares weights of the first three columns for each of the other two, by Gram-Schmidt,
 // which uses them up.
 std::array<Triple, 2> least_squares(std::array<Column, 5>& columns) {
-  std::array<std::array<Floats, 5>, 3> shares;
+  std::array<std::array<Quad, 5>, 3> shares;
   for (std::size_t done = 0; done < 3; ++done) {
-    const Floats per_square = 1 / dot(columns[done], columns[done]);
+    const Quad per_square = 1 / dot(columns[done], columns[done]);
     for (std::size_t next = done + 1; next < columns.size(); ++next) {
-      const Floats share = shares[done][next] = dot(columns[done], columns[next]) * per_square;
+      const Quad share = shares[done][next] = dot(columns[done], columns[next]) * per_square;
       unrolled<FirstArrivals::kOthers>(
           [&](int i) { columns[next][i] -= share * columns[done][i]; });
     }
   }
   const auto weights_for = [&](std::size_t own) {
-    const Floats second = shares[1][own] - shares[1][2] * shares[2][own];
+    const Quad second = shares[1][own] - shares[1][2] * shares[2][own];
     return Triple{shares[0][own] - shares[0][1] * second - shares[0][2] * shares[2][own], second,
                   shares[2][own]};
   };
@@ -43,10 +53,10 @@ std::array<Triple, 2> least_squares(std::array<Column, 5>& columns) {
 }
 
 // slowness_from(), as a parabola that is right to 5 m in 200 km below 15 km.
-Floats slowness_at(const Floats& height_m, Air air) {
+Quad slowness_at(const Quad& height_m, Air air) {
   constexpr float kStepM = 7000;
   const auto at = [air](double steps) { return slowness_from(steps * kStepM, air); };
-  const Floats steps = height_m * (1 / kStepM) - 1;
+  const Quad steps = height_m * (1 / kStepM) - 1;
   return static_cast<float>(at(1)) +
          steps * (static_cast<float>((at(2) - at(0)) / 2) +
                   steps * static_cast<float>((at(2) + at(0)) / 2 - at(1)));
@@ -55,10 +65,11 @@ Floats slowness_at(const Floats& height_m, Air air) {
 }  // namespace
 
 // The equations are those of BlindSearch::best_of(), solved by least squares.
-void FirstArrivals::place(std::span<FirstArrivals> some, Air air) {
-  const auto each = [some](const auto& value_of) {
-    return Floats::of(
-        [&](std::size_t reply) { return value_of(some[std::min(reply, some.size() - 1)]); });
+[[gnu::flatten]] void FirstArrivals::place(std::span<FirstArrivals> some, Air air) {
+  const auto at = [some](std::size_t reply) { return &some[std::min(reply, some.size() - 1)]; };
+  const auto each = [replies = std::array{at(0), at(1), at(2), at(3)}](const auto& value_of) {
+    return Quad{value_of(*replies[0]), value_of(*replies[1]), value_of(*replies[2]),
+                value_of(*replies[3])};
   };
   std::array<Triple, 3> axes;  // East, north and up.
   unrolled<3>([&](int i) {
@@ -88,31 +99,32 @@ void FirstArrivals::place(std::span<FirstArrivals> some, Air air) {
   });
   const auto [base, fall] = least_squares(columns);
 
-  const Floats per_a = 1 / (1 + square(fall[0]) + square(fall[1]) - square(fall[2]));
-  const Floats vertex = (base[0] * fall[0] + base[1] * fall[1] - base[2] * fall[2]) * per_a;
-  const Floats beyond_m2 =
+  const Quad per_a = 1 / (1 + square(fall[0]) + square(fall[1]) - square(fall[2]));
+  const Quad vertex = (base[0] * fall[0] + base[1] * fall[1] - base[2] * fall[2]) * per_a;
+  const Quad beyond_m2 =
       square(vertex) + (square(base[2]) - square(base[0]) - square(base[1])) * per_a;
-  const Floats up_m = vertex + sqrt(max(beyond_m2, 0));
+  const Quad up_m = vertex + roots(beyond_m2 > 0 ? beyond_m2 : 0);
   const Triple local_m{base[0] - fall[0] * up_m, base[1] - fall[1] * up_m, up_m};
-  const Floats level_m2 = square(local_m[0]) + square(local_m[1]);
-  const Floats height_m = each([](const FirstArrivals& one) { return one.seed_->height_m; }) +
-                          up_m + level_m2 * static_cast<float>(0.5 / kMeanEarthRadiusM);
-  const Floats sent_m = 0 - sqrt(dot(local_m, local_m)) * slowness;
+  const Quad level_m2 = square(local_m[0]) + square(local_m[1]);
+  const Quad height_m =
+      each([](const FirstArrivals& one) { return static_cast<float>(one.seed_->height_m); }) +
+      up_m + level_m2 * static_cast<float>(0.5 / kMeanEarthRadiusM);
+  const Quad sent_m = 0 - roots(dot(local_m, local_m)) * slowness;
 
   // Each test is passed, not failed, so that what is no number fails.
-  Floats fits = if_less(square(up_m), kHighestM * kHighestM, 1, 0);
-  fits = if_less(level_m2, static_cast<float>(kFarthestHearingM * kFarthestHearingM), fits, 0);
-  const Floats own_slowness = slowness_at(height_m, air);
+  auto fits = (square(up_m) < kHighestM * kHighestM) &
+              (level_m2 < static_cast<float>(kFarthestHearingM * kFarthestHearingM));
+  const Quad own_slowness = slowness_at(height_m, air);
   for (std::size_t i = 0; i < kOthers; ++i) {
     const Triple way_m{stations_m[i][0] - local_m[0], stations_m[i][1] - local_m[1],
                        stations_m[i][2] - up_m};
-    const Floats miss_m = later_m[i] - sent_m - own_slowness * sqrt(dot(way_m, way_m));
-    fits = if_less(square(miss_m), kToleranceM * kToleranceM, fits, 0);
+    const Quad miss_m = later_m[i] - sent_m - own_slowness * roots(dot(way_m, way_m));
+    fits &= square(miss_m) < kToleranceM * kToleranceM;
   }
   Triple offset_m;
   unrolled<3>([&](int i) { offset_m[i] = dot(local_m, {axes[0][i], axes[1][i], axes[2][i]}); });
   for (int reply = 0; FirstArrivals & one : some) {
-    one.is_placed_ = fits[reply] > 0;
+    one.is_placed_ = fits[reply] != 0;
     one.guess_ = {one.seed_->position_ecef_m +
                       Ecef{offset_m[0][reply], offset_m[1][reply], offset_m[2][reply]},
                   height_m[reply], sent_m[reply], kToleranceM};
@@ -121,21 +133,23 @@ void FirstArrivals::place(std::span<FirstArrivals> some, Air air) {
 }
 
 void FirstArrivals::place_all(std::span<FirstArrivals> all, Air air) {
-  for (std::size_t first = 0; first < all.size(); first += Floats::kSize) {
-    const std::span some =
-        all.subspan(first, std::min<std::size_t>(Floats::kSize, all.size() - first));
-    run_widest<kPackBytes>([some, air](auto /*bytes*/) { place(some, air); });
+  for (std::size_t first = 0; first < all.size(); first += kQuadWidth) {
+    place(all.subspan(first, std::min(kQuadWidth, all.size() - first)), air);
   }
 }
 
 bool FirstArrivals::fit(const Guess& guess, Air air) const {
   const Eigen::Vector3f offset_m = (guess.position - seed_->position_ecef_m).cast<float>();
-  const Floats range_m = sqrt(square(Floats::at(x_m_.data()) - offset_m.x()) +
-                              square(Floats::at(y_m_.data()) - offset_m.y()) +
-                              square(Floats::at(z_m_.data()) - offset_m.z()));
-  const Floats miss_m = Floats::at(later_m_.data()) - static_cast<float>(guess.sent_m) -
-                        static_cast<float>(slowness_from(guess.height_m, air)) * range_m;
-  return !any_less(static_cast<float>(guess.tolerance_m * guess.tolerance_m), square(miss_m));
+  const auto slowness = static_cast<float>(slowness_from(guess.height_m, air));
+  const auto misses_m2 = [&](std::size_t first) {
+    const Triple way_m{quad_at(&x_m_[first]) - offset_m.x(), quad_at(&y_m_[first]) - offset_m.y(),
+                       quad_at(&z_m_[first]) - offset_m.z()};
+    return square(quad_at(&later_m_[first]) - static_cast<float>(guess.sent_m) -
+                  slowness * roots(dot(way_m, way_m)));
+  };
+  const auto most_m2 = static_cast<float>(guess.tolerance_m * guess.tolerance_m);
+  const auto fits = (misses_m2(0) < most_m2) & (misses_m2(kQuadWidth) < most_m2);
+  return (fits[0] & fits[1] & fits[2] & fits[3]) != 0;
 }
 
 }  // namespace wam::engine
