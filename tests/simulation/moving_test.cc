@@ -83,13 +83,12 @@ TEST(Moving, ANodeThatReturnsGetsItsShareWithNoUnitEverShortOfACopy) {
 }
 
 TEST(Moving, ANodeThatFallsBehindLetsGoAndReportsDoNotWait) {
-  // It can make up for the first by taking several ticks in a job.
   for (const int ticks_a_job : {4, 32}) {
     Moving run(3, 5);
     run.world.machines.at(5)->extra_compute_time = ticks_a_job * engine::kTickLength;
     EXPECT_FALSE(run.world.timeline.run_until(
         [&] { return run.status().shedding >= engine::Shedding::kSurplus; }, 5s));
-    EXPECT_EQ(run.counted("units_started_again") > 0, ticks_a_job == 32);
+    EXPECT_GT(run.counted("units_started_again"), 0U) << ticks_a_job;
     run.world.machines.at(5)->extra_compute_time = 0s;
     EXPECT_TRUE(run.regains_all_copies(4s));
     run.expect_reports_and_a_sound_history(0);

@@ -13,6 +13,7 @@
 #include "cluster/compute/fit_exchange.h"
 #include "cluster/compute/result_outbox.h"
 #include "cluster/compute/snapshot_supply.h"
+#include "cluster/compute/spares.h"
 #include "cluster/compute/state_keeper.h"
 #include "cluster/compute/state_supply.h"
 #include "cluster/consensus/cut_log.h"
@@ -64,6 +65,7 @@ class Computation {
   void stop_computing();
   void stop_all();
   void stop_what_is_lost();
+  [[nodiscard]] UnitSet spares_to_let_go();
   void stop_units(const UnitSet& were_covered);
   void start_what_is_missing();
   void start_from_checkpoint(const std::vector<StageId>& stages);
@@ -110,6 +112,7 @@ class Computation {
   std::shared_ptr<Publishing> publishing_;
   StateKeeper keeper_{mesh_, heeded_};
   SnapshotSupply snapshots_{mesh_};
+  Spares spares_;
   StateSupply state_supply_{mesh_, checkpoints_};
   LostTraffic lost_traffic_{mesh_, news_, log_.chain(), supply_};
 

@@ -38,7 +38,8 @@ struct EngineNews {
   UnitSet live;     // It computes these, less than kLiveWithinTicks behind the publishers.
   UnitSet leaving;  // It may let go of these at any moment.
   UnitSet disputed;
-  TickNumber computed = 0;               // By its calibrator.
+  TickNumber ticks_behind = 0;  // The publishers, with the last of the units that have been live.
+  TickNumber computed = 0;      // By its calibrator.
   std::optional<WallTime> fitted_until;  // See FitExchange::ready_until().
   std::optional<TickNumber> published;   // None if it runs no publisher.
   bool publisher_disputed = false;       // By every other, of late.

@@ -10,6 +10,8 @@ namespace {
 // A sixth of a core. The taker sees whether it keeps up with that before it asks for more.
 constexpr std::uint32_t kMovedWorkUs = 4000;
 constexpr std::size_t kMostMisses = 2;
+// A request and its answer took 33 ms between busy machines, and a nation's lanes have 43 MB.
+constexpr Blobs::Pace kPaceOfARescue{.slice_bytes = 6 << 20, .holders_at_once = 2};
 
 }  // namespace
 
@@ -76,7 +78,7 @@ bool SnapshotSupply::begin_rescue(UnitId unit, TickNumber since, TickNumber unti
   return moving_.contains(unit);
 }
 
-std::vector<SavedState> SnapshotSupply::take_moved(const UnitSet& units) {
+std::vector<SavedState> SnapshotSupply::take_moved(const UnitSet& units, bool reports_wait) {
   Blobs& blobs = mesh_.blobs();
   const bool is_in_vain = blobs.misses(BlobUse::kMove) > kMostMisses;
   std::vector<SavedState> states;
@@ -96,7 +98,7 @@ std::vector<SavedState> SnapshotSupply::take_moved(const UnitSet& units) {
     }
     return true;
   });
-  blobs.seek(BlobUse::kMove, wanted, {});
+  blobs.seek(BlobUse::kMove, wanted, reports_wait ? kPaceOfARescue : Blobs::Pace{});
   return states;
 }
 

@@ -25,7 +25,7 @@ class SnapshotSupply {
   // Begins to fetch that one, however many are on their way. False if there is none to be had.
   [[nodiscard]] bool begin_rescue(UnitId unit, TickNumber since, TickNumber until);
   // Those of `units` that have come. Any others are no longer fetched.
-  [[nodiscard]] std::vector<SavedState> take_moved(const UnitSet& units);
+  [[nodiscard]] std::vector<SavedState> take_moved(const UnitSet& units, bool reports_wait = false);
 
   void forget_before(TickNumber tick);
   void clear();

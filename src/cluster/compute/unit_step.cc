@@ -55,11 +55,15 @@ class Unit {
     return saved_;
   }
 
+  std::atomic<bool> is_called_off = false;
+
  private:
   std::size_t last_bytes_;
   std::variant<SharedBytes, engine::Lane, engine::Tile> state_;
   SavedUnit saved_;
 };
+
+void call_off(Unit& unit) { unit.is_called_off = true; }
 
 SavedUnit save_unit(Unit& unit) { return unit.save(); }
 
@@ -186,6 +190,9 @@ void work_with(UnitSteps& steps, const std::function<bool()>& make_way) {
     }
     for (std::size_t tick = 0; tick < steps.ticks.size(); ++tick) {
       Task& task = steps.ticks[tick].tasks[index];
+      if (task.unit->is_called_off) {
+        break;
+      }
       std::optional<Stepper>& stepper = steppers[tick];
       (stepper ? *stepper : stepper.emplace(steps.ticks[tick]))(task);
       const ThreadTime ended = steps.thread_time();

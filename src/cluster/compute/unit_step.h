@@ -15,6 +15,9 @@ namespace wam::cluster {
 class Unit;
 [[nodiscard]] std::shared_ptr<Unit> make_unit(const SavedState& start);
 
+// From any thread. A step under way then yields nothing more for it.
+void call_off(Unit& unit);
+
 struct SavedUnit {
   SharedBytes bytes;
   Digest name = 0;

@@ -48,6 +48,16 @@ Progress progress_of(const Mesh& mesh) {
           usual_tick_length(mesh.settings().network), unasked_pct};
 }
 
+// Each node's word is as old as its heartbeat, and so only its lag is taken from it.
+std::optional<TickNumber> reached_by_every_copy(const Mesh& mesh) {
+  TickNumber lag = 0;
+  for (const Peer& peer : mesh.peers()) {
+    lag = std::max<TickNumber>(lag, peer.responsive ? peer.news.engine.ticks_behind : 0);
+  }
+  const std::optional<TickNumber> best = mesh.best_published();
+  return best ? std::optional(*best - std::min(*best, lag)) : std::nullopt;
+}
+
 // One that has lately changed its gateway counts twice.
 std::size_t stations_heard(const Mesh& mesh) {
   std::size_t heard = 0;

@@ -11,6 +11,9 @@ namespace wam::cluster {
 // Its pressure is that which no other copy can bypass.
 [[nodiscard]] Progress progress_of(const Mesh& mesh);
 
+// The last tick that is published, and computed by every copy that a loss could call on.
+[[nodiscard]] std::optional<TickNumber> reached_by_every_copy(const Mesh& mesh);
+
 [[nodiscard]] std::size_t stations_heard(const Mesh& mesh);  // In the last seconds.
 
 }  // namespace wam::cluster
