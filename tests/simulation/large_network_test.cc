@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/ticks/tick_length.h"
+#include "costed_cores.h"
 #include "outsiders.h"
 #include "run.h"
 #include "service.h"
@@ -22,6 +23,17 @@ TEST(LargeNetwork, HasTicksOf50MsAndNoRampWhileFewStationsAreHeard) {
   for (const auto& [number, sighting] : world.witness.ticks()) {
     ASSERT_EQ(sighting.publication.tick.shedding, engine::Shedding::kNothing) << number;
   }
+}
+
+TEST(LargeNetwork, StationsThatReturnCostThoseThatStayedNoReport) {
+  World world(1, 3, kCrowdStations);
+  const CostedCores cores(world, 1, 1);
+  Outsiders outsiders{world};
+  world.timeline.run_for(14s);
+  outsiders.agents.emplace_back(world, std::set{kFirstCrowdStation});
+  world.timeline.run_for(5s);
+  EXPECT_GT(world.witness.ticks().rbegin()->second.publication.tick.put_off_pct, 0);
+  EXPECT_GE(service_between(world, 14s, 19s).reports, service_between(world, 9s, 14s).reports - 1);
 }
 
 class LargeNetworks : public testing::TestWithParam<int> {};

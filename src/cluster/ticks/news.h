@@ -11,6 +11,8 @@ struct Warmth {
   WallTime time;                // Of that tick.
   float timed = 0;              // By the calibrator.
   float tracked = 0;            // By lanes and tiles.
+  bool serves = false;  // It has been warm for all that it heard, and has heard enough ever since.
+  engine::TickNumber last_whole = 0;  // The last tick that put nothing off.
 };
 
 }  // namespace wam::cluster

@@ -18,6 +18,9 @@ constexpr double kFallPerS = 0.1;
 constexpr double kReadyForTimes = 2;
 // Any more between two ticks is a stop, in which the engine hears nothing.
 constexpr Duration kLongestTick = 1s;
+constexpr std::size_t kStationsOfAFix = 4;
+// The blocks of so many were filled before their gateways knew to put anything off.
+constexpr engine::TickNumber kTicksToReachGateways = 2;
 constexpr int kRiseWhileACutSettlesPct = 10;
 constexpr engine::TickNumber kMostTicksUnseen = 20;
 
@@ -69,9 +72,12 @@ Warmth warmth_after(const Warmth& before, const recording::Cut& cut, std::size_t
   const Duration length = cut.tick.time - begun.time;
   const double share =
       cut.tick.shedding == engine::Shedding::kReports ? 0 : 1 - cut.tick.put_off_pct / 100.0;
-  return {cut.tick.number, cut.tick.time,
+  return {cut.tick.number,
+          cut.tick.time,
           towards(begun.timed, kReadyForTimes * heard, heard, length),
-          towards(begun.tracked, kReadyForTimes * heard * share, heard, length)};
+          towards(begun.tracked, kReadyForTimes * heard * share, heard, length),
+          stations >= kStationsOfAFix && (begun.serves || begun.tracked >= heard),
+          cut.tick.put_off_pct == 0 ? cut.tick.number : begun.last_whole};
 }
 
 void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations) {
@@ -79,9 +85,11 @@ void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations) {
   const Warmth ready = as_it_begins(before, cut, heard);
   if (const int share_pct = share_pct_for(ready, stations); share_pct < 100) {
     engine::Tick& tick = cut.tick;
+    const bool goes_on = ready.serves && tick.number > ready.last_whole + kTicksToReachGateways;
     tick.put_off_pct = std::max(tick.put_off_pct, static_cast<std::uint8_t>(100 - share_pct));
-    tick.shedding = std::max(tick.shedding, has_clocks(ready, heard) ? engine::Shedding::kSurplus
-                                                                     : engine::Shedding::kReports);
+    tick.shedding =
+        std::max(tick.shedding, goes_on || has_clocks(ready, heard) ? engine::Shedding::kSurplus
+                                                                    : engine::Shedding::kReports);
   }
 }
 

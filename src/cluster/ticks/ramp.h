@@ -3,7 +3,8 @@
 // cut before any lag shows. So the clocks get a head start, and the share then rises evenly.
 //
 // The engine is cold at a start, when its stages are reset, and when stations return or an overload
-// ends after it has long had little traffic. See journal/ramp.md.
+// ends after it has long had little traffic. Stations that were served all along are not held back,
+// which ration.h sees to. See journal/ramp.md.
 #pragma once
 
 #include <cstddef>

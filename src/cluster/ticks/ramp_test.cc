@@ -84,6 +84,13 @@ TEST_F(Ramp, SoAreStagesThatAreReset) {
   expect_a_cold_start(run(20s, 1000));
 }
 
+TEST_F(Ramp, StationsThatReturnStopNoReportsOfThoseThatStayed) {
+  run(20s, 24);
+  const Held held = run(20s, 1000);
+  EXPECT_LE(held.reports, 150ms);
+  EXPECT_NEAR(to_seconds(held.traffic), 7.2, 0.4);
+}
+
 TEST_F(Ramp, AShortOutageOrOneOfHalfTheStationsCostsNothingMore) {
   run(20s, 1000);
   cut.tick.time = cut.tick.time + 4s;
