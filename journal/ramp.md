@@ -46,3 +46,9 @@ The old window took the ramp for an overload of its own, and reopened by 12% a s
 
 The ramp also left five seconds of all traffic with the agents, to be sent again while the service had only just begun. Nothing is short of storage then, so gateways now save what is left out at once, as backlog.
 The pieces that the engine gets are then stored twice, which is about a third more for those 7.5 s.
+
+## Stations that stayed
+
+An independent tester (a model) had 236 stations return beside an airport's 24, and the airport had no report for 1.7 s (`returning_stations_silence_the_rest.py`). The ramp knew only how many stations were heard.
+Gateways now take the stations that were usable before it whole, and an engine that was serving is not stopped for the clocks' head start.
+With no tick shed at all, the costed simulation was silent for 1.2 s even so: the first two ticks hold all the newcomers' traffic, at ten times the cost. So those two are still shed.

@@ -35,6 +35,6 @@ Eight smoother measures of growth were tried there, and each failed one of the `
 Acting a tick sooner did not close that. `KnownBug.AFivefoldOverloadLeavesGapsInTheReportsOfAFewAircraft`.
 
 A gateway that takes backlog does not act early, because backlog makes the same short lags: when it did, fresh traffic was put off and the backlog drained too slowly.
-Stopping the backlog at those signs was too slow as well. `KnownBug.AFivefoldOverloadThatBeginsAmidABacklogGivesLateReports`.
+Stopping the backlog at those signs was too slow as well.
 
-Some depth is always late, since a settled tick's reports are fixed and `seq` has no gaps. To void a late tick, two publishers would have to promise durably never to second it. That was not built.
+Reports that such a stall makes late are [now withheld](../overdue-ticks.md). The silence remains: `KnownBug.ANationThatSuddenlyLosesMostOfItsCoresIsSilentForSeconds`.

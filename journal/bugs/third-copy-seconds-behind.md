@@ -1,6 +1,6 @@
 # A loss while the third copy is seconds behind gives late reports
 
-**Open.** `KnownBug.ALossWhileTheThirdCopyIsSecondsBehindGivesLateReports` expects it.
+**Mended** in the simulation: `AThirdCopyShortOfCores.`. It has not been run again on separate machines.
 
 **How it showed.** At dba49661, in one run of three of `nation-attacked` on three machines of four cores. While a backlog drained, a tick's lanes took n2 138 ms and n3 80 ms.
 In about 10 s n2 fell 3 s behind: it was stepping ticks 881 to 888, in a job of 690 ms, when tick 945 was settled. Then the voter n1 was frozen for good.
@@ -39,12 +39,16 @@ All six points of the test's range give 2.0 to 2.2 s.
 **The test shows only a part of the cause.** The tiny world's states are small, so fetching them takes no time there. Its wait is for cores alone, which the old jobs and the catching up need,
 and its node is shorter of them than n2 was: it falls 3 s behind in 6 s. A mend that passes the test must also be run on real machines.
 
-## What a mend would need
+## The mend
 
-None of this has been tried.
+- **A spare copy keeps what it can keep level.** A busy node that is 300 ms behind, and has not gained in 400 ms, keeps three quarters of the work that it managed.
+- **A backlog goes at the pace of the slowest copy,** since its lag counts as delay.
+- A job ends when its units are stopped. A rescue fetches 6 MB at a time, and its units are stepped before the others go further. The simulation cannot show the first two.
+- [What is late all the same is not published.](../overdue-ticks.md)
 
-- Fetch a rescue's states with several requests under way. That was the largest part on the real machines.
-- Call off a job once its units are stopped, between two ticks at least.
-- While reports wait, step first the units that are furthest behind.
-- Do not let a spare copy lag for seconds. It could let go of some units sooner and keep the rest level, so that a loss needs only those fetched. Or a backlog could go at the pace of the third copy.
-- Charge the costed simulation for the size of states, so that it shows the fetch.
+The test's six runs now have 0.85 to 1.13 s of silence, for 2.0 to 2.2 s.
+
+**What failed.** At first the node let go at once. But snapshots are made only for units that some node lacks, so a loss in the next half second found none, and took 60 lanes back to the checkpoint: ticks waited 5.7 s in one seed of the costed nation.
+A unit now *rests*, unstepped, until a snapshot of it is known.
+
+**Not done.** Shedding the surplus for a lagging spare. It would cost reports, and a degraded verdict, for as long as one machine is slow, which `Moving.ANodeThatFallsBehind…` forbids.

@@ -24,7 +24,7 @@ struct GatewayReach {
   bool operator==(const GatewayReach&) const = default;
 };
 
-// A lane's id, a tile's stage, or one of those below.
+// A lane's id, a tile's stage, one of those below, or one of overdue.h.
 using StageId = std::uint8_t;
 constexpr StageId stage_of_tile(engine::TileId tile) {
   return static_cast<StageId>(engine::kLaneCount + tile);

@@ -116,12 +116,30 @@ TEST(CostedNationOfThree, GivesNoLateReportAsItLosesHalfTheCoresThatItNeeds) {
 }
 
 // The ticks that were cut before it showed must be computed. journal/bugs/deep-overload.md
-TEST(KnownBug, ANationThatSuddenlyLosesMostOfItsCoresGivesLateReports) {
-  Duration longest{};
-  for (int seed = 1; seed <= 20 && longest <= kLongestWait; ++seed) {
-    longest = longest_wait_as_it_is_confined(seed, 0.35);
+class ANationLeftAThirdOfItsCores {
+ public:
+  explicit ANationLeftAThirdOfItsCores(int seed) : nation(seed, 3, 0.8) {
+    nation.run_until(12s);
+    nation.cores.confined_to = 0.35;
+    nation.run_until(20s);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(kLongestWait)), "longest");
+
+  Nation nation;
+};
+
+TEST(CostedNationOfThree, GivesNoLateReportAsItLosesMostOfItsCores) {
+  for (int seed = 1; seed <= (kSeeksRareSeeds ? 10 : 1); ++seed) {
+    ANationLeftAThirdOfItsCores left(seed);
+    World& world = left.nation.world;
+    EXPECT_LE(to_ms(service_between(world, kStart + 11s, kStart + 20s).oldest), 1500) << seed;
+    EXPECT_GT(world.process(1)->node().status().counters["overdue_ticks"], 0U) << seed;
+  }
+}
+
+TEST(KnownBug, ANationThatSuddenlyLosesMostOfItsCoresIsSilentForSeconds) {
+  const Duration longest = ANationLeftAThirdOfItsCores(1).nation.between(11s, 20s).longest_silence;
+  EXPECT_LE(to_ms(longest), 6000);  // It must at least get no worse.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), 1500), "longest");
 }
 
 }  // namespace

@@ -1,9 +1,7 @@
-// A nation's third copy falls seconds behind on too few cores, and then another node is lost.
+// A nation's third copy has too few cores for its units, and then another node is lost.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "cluster/compute/units.h"
 #include "costed_cores.h"
 #include "process.h"
 #include "scene.h"
@@ -15,7 +13,6 @@ namespace {
 
 constexpr NodeId kLost = 1;
 constexpr NodeId kSlow = 2;
-constexpr NodeId kSound = 3;
 constexpr Duration kLongestSilence = 1500ms;
 // In each tick: about 2.6 of the four cores, where the node itself needs 2.7.
 constexpr int kExtraLaneSteps = 250;
@@ -46,10 +43,11 @@ class LaggingThird {
     return run_short_of_cores(4s);
   }
 
-  // On average over its units, as long as it has let go of none.
-  std::int64_t ticks_behind() {
-    return (steps_of(kSound) - steps_of(kSlow)) / std::int64_t{cluster::kUnitCount};
+  std::uint64_t units_let_go() {
+    return world_.process(kSlow)->node().status().counters["units_started_again"];
   }
+
+  Duration oldest_report() { return service_between(world_, 0s, world_.timeline.now()).oldest; }
 
  private:
   void burden(engine::TickNumber tick) {
@@ -60,35 +58,28 @@ class LaggingThird {
     }));
   }
 
-  std::int64_t steps_of(NodeId node) {
-    return static_cast<std::int64_t>(
-        world_.process(node)->node().status().counters.at("unit_ticks_computed"));
-  }
-
   World world_;
   CostedCores cores_{world_, 1, 1};
   Outsiders outsiders_{world_};
   engine::TickNumber burdened_through_ = 0;
 };
 
-// journal/bugs/third-copy-seconds-behind.md
-TEST(KnownBug, ALossWhileTheThirdCopyIsSecondsBehindGivesLateReports) {
-  if (kSeeksRareSeeds) {
-    // The want of cores does no such harm while the node is still level.
-    ASSERT_LE(to_ms(LaggingThird(1).silence_after_a_loss()), 750);
-  }
-  Duration longest{};
-  for (int seed = 1; seed <= (kSeeksRareSeeds ? 6 : 1) && longest <= kLongestSilence; ++seed) {
+// The want of cores does little harm while the node is still level.
+TEST(AThirdCopyShortOfCores, StandsInAtOnceAsTheShortageBegins) {
+  EXPECT_LE(to_ms(LaggingThird(1).silence_after_a_loss()), 750);
+}
+
+// It used to fall seconds behind. journal/bugs/third-copy-seconds-behind.md
+TEST(AThirdCopyShortOfCores, KeepsFewerUnitsAndGivesNoLateReportAtALoss) {
+  for (int seed = 1; seed <= (kSeeksRareSeeds ? 6 : 1); ++seed) {
     LaggingThird nation(seed);
     ASSERT_LE(to_ms(nation.run_short_of_cores(4500ms + seed * 500ms)), 250);
-    const std::int64_t behind = nation.ticks_behind();
-    ASSERT_GE(behind, 30);  // Of 50 ms.
-    longest = nation.silence_after_a_loss();
-    fmt::print("seed {}: {} ticks behind, and {} ms of silence\n", seed, behind, to_ms(longest));
-  }
-  EXPECT_LE(to_ms(longest), 3000);  // It must at least get no worse.
-  if (kSeeksRareSeeds) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(kLongestSilence)), "longest");
+    EXPECT_GT(nation.units_let_go(), 0U) << seed;
+    const std::uint64_t let_go = nation.units_let_go();
+    const Duration silence = nation.silence_after_a_loss();
+    fmt::print("seed {}: {} let go, {} ms of silence\n", seed, let_go, to_ms(silence));
+    EXPECT_LE(to_ms(silence), to_ms(kLongestSilence)) << seed;
+    EXPECT_LE(to_ms(nation.oldest_report()), 1500) << seed;
   }
 }
 

@@ -6,6 +6,7 @@
 #include "outsiders.h"
 #include "process.h"
 #include "scene.h"
+#include "seeds.h"
 #include "service.h"
 
 namespace wam::simulation {
@@ -142,30 +143,27 @@ TEST(Overload, OfFiveTimesGivesNoLateReportWheneverItBegins) {
   }
 }
 
-// A gateway cannot tell the first moments of an overload from the lag that backlog makes.
-TEST(KnownBug, AFivefoldOverloadThatBeginsAmidABacklogGivesLateReports) {
-  Duration oldest{};
-  for (std::uint64_t seed = 1; seed <= 4 || (seed <= 40 && oldest <= 1500ms); ++seed) {
-    World world(seed, 3);
-    Outsiders outsiders{world};
-    world.timeline.run_for(5s + seed * 137ms);
-    add_backlog(outsiders);
-    world.timeline.run_for(1s);
-    const Duration onset = world.timeline.now();
-    slow_down(world, 5);
-    world.timeline.run_for(8s);
-    oldest = std::max(oldest, service_between(world, onset, onset + 4s).oldest);
-    // Only what was taken in before the overload showed may be late.
-    EXPECT_LE(to_ms(service_between(world, 5s, onset).oldest), 1500) << seed;
-    EXPECT_LE(to_ms(service_between(world, onset + 4s, onset + 8s).oldest), 1500) << seed;
-    EXPECT_LE(to_ms(longest_wait_for_a_tick(world, onset, onset + 8s)), 2500) << seed;
-    EXPECT_LE(to_ms(longest_wait_for_a_tick(world, onset + 4s, onset + 8s)), 1500) << seed;
-    speed_up(world);
-    world.timeline.run_for(15s);
-    expect_all_saved(world, outsiders);
-  }
-  EXPECT_LE(to_ms(oldest), 2500);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(oldest), 1500), "oldest");
+// A gateway cannot tell the first moments of an overload from the lag that backlog makes. So some
+// ticks wait too long, and are ruled on.
+class AFivefoldOverloadAmidABacklog : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, AFivefoldOverloadAmidABacklog,
+                         testing::Range(1, kSeeksRareSeeds ? 41 : 5));
+
+TEST_P(AFivefoldOverloadAmidABacklog, GivesNoLateReport) {
+  World world(GetParam(), 3);
+  Outsiders outsiders{world};
+  world.timeline.run_for(5s + GetParam() * 137ms);
+  add_backlog(outsiders);
+  world.timeline.run_for(1s);
+  const Duration onset = world.timeline.now();
+  slow_down(world, 5);
+  world.timeline.run_for(8s);
+  EXPECT_LE(to_ms(service_between(world, 5s, onset + 8s).oldest), 1500);
+  EXPECT_LE(to_ms(longest_wait_for_a_tick(world, onset, onset + 8s)), 2500);
+  EXPECT_LE(to_ms(longest_wait_for_a_tick(world, onset + 4s, onset + 8s)), 1500);
+  speed_up(world);
+  world.timeline.run_for(15s);
+  expect_all_saved(world, outsiders);
 }
 
 // slow_down() slows only computing. On a starved machine each message, to etcd too, also waits for

@@ -65,7 +65,7 @@ class Computation {
   void stop_computing();
   void stop_all();
   void stop_what_is_lost();
-  [[nodiscard]] UnitSet spares_to_let_go();
+  [[nodiscard]] UnitSet spares_to_rest();
   void stop_units(const UnitSet& were_covered);
   void start_what_is_missing();
   void start_from_checkpoint(const std::vector<StageId>& stages);
@@ -109,6 +109,7 @@ class Computation {
   std::shared_ptr<Calibration> calibration_;
   std::shared_ptr<Crew> crew_;
   Seconded seconded_;
+  Punctuality punctuality_{mesh_, news_, log_};
   std::shared_ptr<Publishing> publishing_;
   StateKeeper keeper_{mesh_, heeded_};
   SnapshotSupply snapshots_{mesh_};
@@ -118,6 +119,7 @@ class Computation {
 
   Duty duty_;
   UnitSet from_the_past_;  // The publishers wait for results that no copy has kept.
+  UnitSet resting_;        // Spares that are not stepped, and are let go once they have a snapshot.
   UnitSet newcomers_;      // They have not yet been live here.
   SteadyTime calibration_began_;
   // When a node last asked in vain for results from before the unit started here.

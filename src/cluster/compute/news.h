@@ -30,6 +30,14 @@ struct PlanRevision {
 
 constexpr TickNumber kLiveWithinTicks = 12;
 
+// Its publisher has never begun this tick. Nor will it until the cut `until` is settled, or one
+// after `since` that has a ruling.
+struct Hold {
+  TickNumber tick = 0;
+  TickNumber since = 0;
+  TickNumber until = 0;
+};
+
 struct EngineNews {
   std::uint32_t version = 0;
   bool out_of_service = false;
@@ -42,7 +50,9 @@ struct EngineNews {
   TickNumber computed = 0;      // By its calibrator.
   std::optional<WallTime> fitted_until;  // See FitExchange::ready_until().
   std::optional<TickNumber> published;   // None if it runs no publisher.
-  bool publisher_disputed = false;       // By every other, of late.
+  TickNumber begun = 0;  // The last tick that a publisher has, since the node started.
+  std::optional<Hold> hold;
+  bool publisher_disputed = false;  // By every other, of late.
   std::vector<recording::Skip> failures;
   // No later cut may skip a stage for these failures, since the node then tries it again.
   TickNumber failures_stand_until = 0;

@@ -132,7 +132,7 @@ class LaneStepper {
   const UnitStep& step_;
   std::vector<std::shared_ptr<const recording::BlockDealer>> dealers_;
   // Kept between lanes only for their memory, which is then still in the cache.
-  std::vector<Reception> heard_;
+  engine::LaneInput heard_;
   engine::LaneOutput output_;
   engine::TileDealer to_tiles_;
   serial::Writer section_;

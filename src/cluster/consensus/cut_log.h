@@ -35,6 +35,7 @@ class CutLog {
   [[nodiscard]] const Chain& chain() const { return chain_; }
   [[nodiscard]] TickNumber settled() const { return settled_; }
   [[nodiscard]] Duration since_settled() const { return mesh_.now() - settled_at_; }
+  [[nodiscard]] WallTime tick_time() const { return clock_.read(mesh_.now()); }  // At present.
   // Whether two nodes have synced the top, as an epoch's first cut requires.
   [[nodiscard]] bool top_is_replicated() const;
   [[nodiscard]] Electorate electorate() const;  // Of the top.

@@ -17,6 +17,7 @@
 #include "cluster/peers/mesh.h"
 #include "cluster/publish/published.h"
 #include "cluster/publish/publisher_check.h"
+#include "cluster/publish/punctuality.h"
 #include "engine/report.h"
 
 namespace wam::cluster {
@@ -36,7 +37,8 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   [[nodiscard]] SteadyTime last_progress() const { return progressed_; }
   [[nodiscard]] bool failed() const { return failed_; }  // At next_step(). It is then of no use.
   [[nodiscard]] bool is_idle() const;
-  [[nodiscard]] bool is_stepping() const { return busy_; }
+  [[nodiscard]] bool is_stepping() const { return stepping_ > 0; }
+  [[nodiscard]] bool has_begun(TickNumber tick) const { return tick < next_step() + stepping_; }
   // Another publisher has made something else of next_tick(), and none the same.
   [[nodiscard]] bool is_contradicted() const { return contradicted_since_.has_value(); }
   [[nodiscard]] bool is_disputed() const;  // It has been so for a second.
@@ -44,9 +46,10 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   void on_slices() { builder_.poll(); }
   void on_digests(NodeId node, const PublishedDigests& theirs);
   void review();
-  // While it is idle, for next_step() and the ticks after it. False if some input is missing.
+  // While it is idle, for next_step() and the ticks after it. False if some input is missing, or
+  // the tick is held.
   [[nodiscard]] bool prepare(const CutLog& log, const SharedBasis& basis, ResultInbox& inbox,
-                             std::span<const StageId> skipped);
+                             std::span<const StageId> skipped, Punctuality& punctuality);
   void step();  // Through those that are prepared, if any.
 
  private:
@@ -68,7 +71,7 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   std::vector<std::shared_ptr<Step>> prepared_;
   std::deque<std::shared_ptr<Step>> held_;  // From next_tick_ on.
   std::optional<SteadyTime> contradicted_since_;
-  bool busy_ = false;
+  std::size_t stepping_ = 0;  // Ticks in the job under way.
   bool failed_ = false;
   CheckpointBuilder builder_;
   SteadyTime progressed_;
