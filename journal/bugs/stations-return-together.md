@@ -24,3 +24,18 @@ At first any 1.2 s with no receptions counted. An independent tester (a model) s
 Keep-alives now count as word from a station (`Proposing.OnlyStationsThatWereAwayLowerTheLimitOnAgeAndAQuietSkyDoesNot`).
 
 **Cost.** After all stations were silent for 1.2 s, links over about 0.3 s late serve no report for 1.5 s.
+
+**The backlog that follows.** A pace that a small delay had held for 3 s took that delay for calm, and then rose at its boldest: fourfold in half a second, on links that were already full.
+It now begins to rise gently. Of 120 seeds, 8 have a possibly late report or a quarter fewer, where 11 had. Slowing the rise at every pause left 8 as well, and both together 9.
+
+The rise now also slows as the delay nears the pause. Each option was run on 30 returns, of which 18 had failed in some trial, and on 14 large backlogs over links of 60 and 100 Mbit/s.
+
+| | returns that failed | backlogs that put fresh traffic off |
+|---|---|---|
+| the gentle start alone | 8 | 5 |
+| a fall also undoes the last ten ticks' rise | 6 | 4 |
+| only the least is taken while the delay is 50 ms up | 3 | 2, and a test's backlog was saved too late |
+| **the rise slows towards the pause** | 6 | 1 |
+| the last two together | 8 | 3 |
+
+These are few runs, and none of the options closes either bug.

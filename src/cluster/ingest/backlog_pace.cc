@@ -14,8 +14,10 @@ constexpr int kTicksPerSecond = 40;
 constexpr std::size_t kLatestTicks = 6;
 constexpr std::size_t kSecondsKept = 20;
 constexpr Duration kStandingQueue = 50ms;
-// That takes some ticks to show, in which a quick rise would double the pace. So it pauses at this.
+// That takes some ticks to show, in which a quick rise would double the pace. So it slows down
+// towards this, and pauses there.
 constexpr Duration kFirstQueue = 30ms;
+constexpr double kJitter = 0.2;  // So much of that slows nothing.
 // A long delay is some four syncs or round trips, and any block may take one more.
 constexpr int kUnevennessDivisor = 4;
 // A delay that keeps the pace this near the least for so long is not of the backlog's making: a
@@ -25,8 +27,8 @@ constexpr int kMostTicksHeldDown = 3 * kTicksPerSecond;
 // About the time that a change of pace takes to show.
 constexpr int kHoldTicks = 10;
 
-// 480,000 a second: ten minutes of the peak's backlog drain in about a minute. A gateway with
-// more fresh traffic than this may take as much backlog.
+// 480,000 a second: ten minutes of the peak's backlog drain in about a minute. A gateway that
+// has had more fresh traffic than this may take as much backlog.
 constexpr double kMostPerTick = 12'000;
 // Fresh traffic itself varies by more than this, and a delay that is merely uneven must not starve
 // the backlog.
@@ -63,6 +65,11 @@ bool BacklogPace::queue_stands(Duration delay) {
   return least > calm + std::max(kStandingQueue, calm / kUnevennessDivisor);
 }
 
+double BacklogPace::share_of_a_first_queue(Duration delay) const {
+  const Duration calm = seconds_.empty() ? delay : std::ranges::min(seconds_);
+  return to_seconds(delay - calm) / to_seconds(std::max(kFirstQueue, calm / 2));
+}
+
 void BacklogPace::on_tick(const Signs& signs) {
   const auto steps = signs.length / engine::kTickLength;
   double allowed = 0;
@@ -75,10 +82,10 @@ void BacklogPace::on_tick(const Signs& signs) {
 
 void BacklogPace::step(const Signs& signs, double fresh) {
   fresh_per_tick_ = std::lerp(fresh_per_tick_, fresh, 1.0 / kTicksPerSecond);
+  most_fresh_per_tick_ = std::max(most_fresh_per_tick_, fresh_per_tick_);
   const bool stands = signs.delay && queue_stands(*signs.delay);
   const bool crowded = (stands && signs.has_block_on_the_way) || signs.stop;
-  const Duration calm = seconds_.empty() ? Duration::max() / 2 : std::ranges::min(seconds_);
-  const bool stirs = signs.delay && *signs.delay > calm + std::max(kFirstQueue, calm / 2);
+  const double stir = signs.delay ? share_of_a_first_queue(*signs.delay) : 0;
   ticks_since_fall_ = std::min(ticks_since_fall_ + 1, kQuickAfterTicks);
   if (stopped_) {
     ticks_since_fall_ = 0;  // While nothing is taken, the delay says nothing of the pace.
@@ -90,18 +97,20 @@ void BacklogPace::step(const Signs& signs, double fresh) {
     if (signs.idle && ticks_since_fall_ == kQuickAfterTicks) {
       per_tick_ = std::max(per_tick_, std::min(kIdleStart * fresh_per_tick_, kMostIdleStart));
     }
-  } else if (!crowded && !stirs) {
+  } else if (!crowded && stir <= 1) {
     per_tick_ *= std::lerp(1.0, signs.idle ? kIdleRise : kQuickRise,
-                           static_cast<double>(ticks_since_fall_) / kQuickAfterTicks);
+                           static_cast<double>(ticks_since_fall_) / kQuickAfterTicks *
+                               std::min(1 + kJitter - stir, 1.0));
   }
   stopped_ = signs.stop;
   const double least = std::max(kLeastPartOfFresh * fresh_per_tick_, 1.0);
-  per_tick_ = std::min(std::max(per_tick_, least), std::max(kMostPerTick, fresh_per_tick_));
+  per_tick_ = std::min(std::max(per_tick_, least), std::max(kMostPerTick, most_fresh_per_tick_));
   if (stopped_ || per_tick_ >= kNearTheLeast * least) {
     ticks_held_down_ = 0;
   } else if ((crowded || !may_take()) && ++ticks_held_down_ >= kMostTicksHeldDown &&
              !seconds_.empty()) {
     seconds_ = {seconds_.back()};
+    ticks_since_fall_ = 0;  // It may be at its limit after all.
     ticks_held_down_ = 0;
   }
 }

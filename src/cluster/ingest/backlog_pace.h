@@ -29,6 +29,7 @@ class BacklogPace {
   void on_taken(std::size_t receptions) { credit_ -= static_cast<double>(receptions); }
 
  private:
+  [[nodiscard]] double share_of_a_first_queue(Duration delay) const;
   // These two go by steps of engine::kTickLength.
   [[nodiscard]] bool queue_stands(Duration delay);
   void step(const Signs& signs, double fresh);
@@ -39,6 +40,7 @@ class BacklogPace {
   int ticks_ = 0;  // In this second.
 
   double fresh_per_tick_ = 0;
+  double most_fresh_per_tick_ = 0;
   double per_tick_ = 0;
   double credit_ = 0;
   int ticks_since_fall_ = 0;
