@@ -1,6 +1,7 @@
 """The ways in which real networks differ from the simulator's even maps, for odd_networks.py."""
 
 import json
+import math
 import random
 from pathlib import Path
 
@@ -11,7 +12,9 @@ KINDS = {  # The chance that a draw has each, and what it is.
     "chance": (0.3, "stations that hear by chance, and differ in noise"),
     "outside": (0.25, "traffic up to 200 km outside the stations"),
     "low-echo": (0.15, "as the fault, an echo of low paths only"),
+    "makes": (0.3, "up to half of the receivers stamp Mode A/C early or late"),
 }
+FIRST_SEED_WITH_MAKES = 4_000_000_000  # A seed's draw never changes.
 
 Settings = dict[str, float]
 
@@ -19,9 +22,10 @@ Settings = dict[str, float]
 def kinds_of(seed: int) -> list[str]:
     """At least one."""
     dice = random.Random(f"builds {seed}")
+    possible = [kind for kind in KINDS if kind != "makes" or seed >= FIRST_SEED_WITH_MAKES]
     kinds: list[str] = []
     while not kinds:
-        kinds = [kind for kind, (chance, _) in KINDS.items() if dice.random() < chance]
+        kinds = [kind for kind in possible if dice.random() < KINDS[kind][0]]
     return kinds
 
 
@@ -45,6 +49,9 @@ def settings_of(kinds: list[str], usual: Settings, dice: random.Random) -> Setti
     if "low-echo" in kinds and "special_traffic.hovering" not in usual:
         settings["special_traffic.in_circuits"] = usual["traffic.aircraft"] // 6
         settings["special_traffic.hovering"] = usual["traffic.aircraft"] // 6
+    if "makes" in kinds:
+        share = dice.uniform(0.1, 0.5)
+        settings["standing_faults.mode_ac_stamp"] = math.ceil(share * usual["network.stations"])
     return settings
 
 

@@ -147,5 +147,14 @@ TEST(RealBuilds, ALowEchoSparesSteepPaths) {
   EXPECT_NEAR(late_s(1.1 * site.detour.ceiling_slope), 0, 10e-9);
 }
 
+TEST(RealBuilds, ReceiversOfASecondMakeStampModeAcOffAlike) {
+  Scenario scenario = calm();
+  amount(scenario, FaultKind::kModeAcStamp) = 4;
+  const World world(scenario, 3, 1);
+  const double late_s = world.faults.front().size;
+  EXPECT_THAT(std::abs(late_s), AllOf(Gt(100e-9), Lt(2e-6)));
+  EXPECT_EQ(std::ranges::count(world.sites, std::array{late_s, 0.0, 0.0}, &Site::frame_stamp_s), 4);
+}
+
 }  // namespace
 }  // namespace wam::sim

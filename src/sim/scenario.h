@@ -53,6 +53,8 @@ enum class FaultKind : std::uint8_t {
   kSectorEcho,
   kPathEcho,
   kLowEcho,
+  // Another standing fault.
+  kModeAcStamp,
 };
 
 constexpr auto kFaultNames = std::to_array<std::string_view>(
@@ -64,7 +66,8 @@ constexpr auto kFaultNames = std::to_array<std::string_view>(
      "out_of_order",   "fed_back",          "moved_station",   "swapped_stations",
      "frame_stamp",    "level_stamp",       "jabber",          "untimed_frames",
      "bias_step",      "area_scatter",      "moving_station",  "moving_beacon",
-     "cable_step",     "sector_echo",       "path_echo",       "low_echo"});
+     "cable_step",     "sector_echo",       "path_echo",       "low_echo",
+     "mode_ac_stamp"});
 
 constexpr bool is_episode(FaultKind kind) {
   return kind < FaultKind::kMisplacedStation || kind == FaultKind::kBiasStep ||

@@ -199,6 +199,15 @@ class FaultPlanner {
     return late_s;
   }
 
+  // They are all of a second make of receiver, and so are off alike.
+  double misstamp_mode_ac(Site& site) {
+    if (make_late_s_ == 0) {
+      make_late_s_ = random_.log_uniform(100e-9, 2e-6);
+      make_late_s_ *= random_.sign();
+    }
+    return site.frame_stamp_s.front() = make_late_s_;
+  }
+
   template <class Thing>
   static double survey_in_feet(Thing& thing) {
     thing.surveyed.height_m /= kMetresPerFoot;
@@ -279,6 +288,8 @@ class FaultPlanner {
         return misplace(world_.sites[victim], 3e3, 300e3);
       case kFrameStamp:
         return misstamp_frames(world_.sites[victim]);
+      case kModeAcStamp:
+        return misstamp_mode_ac(world_.sites[victim]);
       case kUntimedFrames:
         return world_.sites[victim].untimed_share = random_.log_uniform(0.002, 0.2);
       case kJabber:
@@ -302,6 +313,7 @@ class FaultPlanner {
   World& world_;
   FaultKind kind_;
   Random random_;
+  double make_late_s_ = 0;
 };
 
 }  // namespace
