@@ -1,6 +1,8 @@
 #include "engine/mode_ac/dissent.h"
 
 #include <algorithm>
+#include <array>
+#include <bitset>
 #include <cmath>
 
 #include "engine/estimation/track_filter.h"
@@ -43,6 +45,37 @@ bool fit_nowhere(std::span<const Leftover> heard, const Context& context) {
   return reason != nullptr && *reason >= NoFix::kInconsistent;
 }
 
+bool can_be_missed(const Plot& plot) {
+  return !plot.in_crowd() && plot.spacing_m >= kMostMissM && plot.hearings.size() < kMostHearings;
+}
+
+// Those that may miss a plot, or be enough to fit nowhere. By code, and then by time.
+std::vector<Leftover> telling_leftovers(std::span<const Plot> plots,
+                                        std::span<const Leftover> leftovers) {
+  if (leftovers.size() > kMostLeftovers) {
+    return {};
+  }
+  std::bitset<kCodeCount> plotted;
+  for (const Plot& plot : plots) {
+    if (can_be_missed(plot)) {
+      plotted.set(plot.code % kCodeCount);
+    }
+  }
+  std::array<std::uint8_t, kMostLeftovers> alike{};  // By the low bits of the code.
+  if (leftovers.size() <= kMostToBeOfOneReply) {
+    for (const Leftover& one : leftovers) {
+      ++alike[one.code % alike.size()];
+    }
+  }
+  std::vector<Leftover> telling;
+  std::ranges::copy_if(leftovers, std::back_inserter(telling), [&](const Leftover& one) {
+    return plotted[one.code % kCodeCount] || alike[one.code % alike.size()] > kFewestArrivals;
+  });
+  std::ranges::stable_sort(telling, {},
+                           [](const Leftover& one) { return std::pair(one.code, one.time); });
+  return telling;
+}
+
 }  // namespace
 
 std::optional<double> miss_m(const Plot& plot, const Leftover& leftover, const Context& context) {
@@ -67,22 +100,29 @@ std::vector<StationId> Dissent::hear(std::span<const Plot> plots,
                                      std::span<const Leftover> leftovers, const Context& context) {
   const auto id_of = [&](const auto& heard) { return context.sites()[heard.station].id; };
   const WallTime now = context.tick().time;
-  std::vector<Leftover> rest;
-  if (leftovers.size() <= kMostLeftovers) {
-    rest.assign(leftovers.begin(), leftovers.end());
-    std::ranges::stable_sort(rest, {},
-                             [](const Leftover& one) { return std::pair(one.code, one.time); });
+  const std::vector<Leftover> rest = telling_leftovers(plots, leftovers);
+  // Few stations have a record. Ids that share a bit only cost time.
+  constexpr std::size_t kBits = 4096;
+  std::bitset<kBits> has_missed;
+  for (const auto& [station, record] : records_) {
+    has_missed.set(station % kBits);
   }
   std::vector<StationId> involved;
   for (const Plot& plot : plots) {
     for (const Hearing& hearing : plot.hearings) {
-      note_fit(id_of(hearing), now);
+      if (has_missed[id_of(hearing) % kBits]) {
+        note_fit(id_of(hearing), now);
+      }
     }
-    if (plot.in_crowd() || plot.spacing_m < kMostMissM || plot.hearings.size() == kMostHearings) {
+    if (!can_be_missed(plot)) {
       continue;
     }
     for (const Leftover& other : std::ranges::equal_range(rest, plot.code, {}, &Leftover::code)) {
-      if (miss_m(plot, other, context) && note_miss(id_of(other), now)) {
+      if (!miss_m(plot, other, context)) {
+        continue;
+      }
+      has_missed.set(id_of(other) % kBits);
+      if (note_miss(id_of(other), now)) {
         involved.push_back(id_of(other));
         std::ranges::transform(plot.hearings, std::back_inserter(involved), id_of);
       }

@@ -11,6 +11,7 @@
 #include "base/contains.h"
 #include "engine/calibration/fit/arithmetic.h"
 #include "engine/mode_ac/tracking/neighbour.h"
+#include "engine/select.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -74,8 +75,9 @@ bool is_near(const Eigen::Vector3f& place_ecef_m, const Ecef& other) {
 }  // namespace
 
 Makes::Make Makes::make_of(StationId station) const {
-  const auto found = makes_.find(station);
-  return found != makes_.end() ? found->second : kUnknown;
+  const auto found =
+      makes_.nth(count_before(makes_.sequence(), station, &std::pair<StationId, Make>::first));
+  return found != makes_.end() && found->first == station ? found->second : kUnknown;
 }
 
 bool Makes::are_alike(Stations stations) const {

@@ -43,13 +43,16 @@ constexpr std::uint8_t kRepeatsToName = 10;
 constexpr Duration kRepeatGap = 1s;
 constexpr Duration kNamedFor = 10min;
 
-std::vector<StationId> stations_of(const Plot& plot, const Context& context) {
-  std::vector<StationId> ids;
-  ids.reserve(plot.hearings.size() + 1);
+using PlotStations = boost::container::static_vector<StationId, kMostHearings>;
+
+// They lie in `room`.
+std::span<const StationId> stations_of(const Plot& plot, const Context& context,
+                                       PlotStations& room) {
+  room.clear();
   for (const Hearing& hearing : plot.hearings) {
-    ids.push_back(context.sites()[hearing.station].id);
+    room.push_back(context.sites()[hearing.station].id);
   }
-  return ids;
+  return {room.data(), room.size()};
 }
 
 // Two parked aircraft with one squawk answer a radar the same time apart for as long as they stand,
@@ -167,15 +170,16 @@ void ModeAcStamps::learn(const Plot& plot, const std::optional<Forecast>& sender
   if (plot.trust == Trust::kDoubtful) {
     return;
   }
+  PlotStations room;
   if (std::ranges::all_of(
           plot.hearings,
           [&](const Hearing& one) { return is_settled(one.station, plot.time, context); }) &&
-      makes_.are_alike(stations_of(plot, context))) {
+      makes_.are_alike(stations_of(plot, context, room))) {
     return;
   }
   Plot in_order = plot;
   std::ranges::stable_sort(in_order.hearings, {}, &Hearing::station);
-  const std::vector<StationId> stations = stations_of(in_order, context);
+  const std::span<const StationId> stations = stations_of(in_order, context, room);
   const StampResiduals residuals(in_order, sender, context);
   const auto is_off = [&](StationId station) { return records_[station].offset.is_off(); };
   if (makes_.are_alike(stations) && std::ranges::count_if(stations, is_off) > 1) {

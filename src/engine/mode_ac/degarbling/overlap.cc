@@ -3,6 +3,7 @@
 #include <Eigen/Geometry>
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 
 #include "geo/maths.h"
@@ -15,6 +16,25 @@ namespace {
 constexpr std::array<Code, 13> kPulseAt{00010, 01000, 00020, 02000, 00040, 04000, 0,
                                         00100, 00001, 00200, 00002, 00400, 00004};
 constexpr int kPlaces = kPulseAt.size();
+// A reply's pulses in the order of time, one bit for each place from the first framing pulse on.
+constexpr auto kTrainOfCode = [] {
+  std::array<std::uint16_t, kCodeCount> trains{};
+  for (std::size_t code = 0; code < kCodeCount; ++code) {
+    trains[code] = 1 | 2 << kPlaces;
+    for (int place = 0; place < kPlaces; ++place) {
+      trains[code] |= (code & kPulseAt[place]) != 0 ? 2 << place : 0;
+    }
+  }
+  return trains;
+}();
+// Of the places between the framing pulses.
+constexpr auto kCodeOfTrain = [] {
+  std::array<Code, 1 << kPlaces> codes{};
+  for (unsigned train = 1; train < codes.size(); ++train) {
+    codes[train] = codes[train & (train - 1)] | kPulseAt[std::countr_zero(train)];
+  }
+  return codes;
+}();
 // A pulse lasts 0.45 us. Replies that are nearer than that merge.
 constexpr double kPulseM = 450 * kLightMetresPerNs;
 
@@ -66,26 +86,32 @@ void note_code(CodeReading& reading, Code code, Mode mode, const Delays& delays,
 }  // namespace
 
 Code stray_pulses(Code code, int places) {
-  Code stray = 0;
-  for (int own = std::max(-1, -places); own <= kPlaces && own + places < kPlaces; ++own) {
-    if (own == -1 || own == kPlaces || (code & kPulseAt[own]) != 0) {
-      stray |= kPulseAt[own + places];
-    }
-  }
-  return stray;
+  constexpr int kClear = kPlaces + 1;  // From so far apart, nothing is added.
+  const std::uint64_t train = std::uint64_t{kTrainOfCode[code % kCodeCount]}
+                              << (std::clamp(places, -kClear, kClear) + kClear);
+  return kCodeOfTrain[(train >> (kClear + 1)) % kCodeOfTrain.size()];
 }
 
 void note_overlaps(CodeReading& reading, std::span<const Leftover> receptions, const Ecef& sender,
                    std::span<const Bystander> bystanders, const Sites& sites) {
+  if (bystanders.empty()) {
+    return;
+  }
+  Delays delays;
+  boost::container::static_vector<double, kMostHearings> ranges_m;
+  for (const Leftover& heard : receptions) {
+    delays.push_back({0, heard.code});
+    ranges_m.push_back((sender - sites[heard.station].position_ecef_m).norm());
+  }
+  const Eigen::Vector3d up = sender.normalized();
   for (const Bystander& other : bystanders) {
-    Delays delays;
-    for (const Leftover& heard : receptions) {
-      const Ecef& station = sites[heard.station].position_ecef_m;
-      delays.push_back({(other.position - station).norm() - (sender - station).norm(), heard.code});
+    for (std::size_t i = 0; i < receptions.size(); ++i) {
+      delays[i].farther_m =
+          (other.position - sites[receptions[i].station].position_ecef_m).norm() - ranges_m[i];
     }
     // A radar is near the horizon, so its pulse reaches a stack's levels almost together.
     const Eigen::Vector3d apart_m = other.position - sender;
-    const double level_m = apart_m.cross(sender.normalized()).norm();
+    const double level_m = apart_m.cross(up).norm();
     if (other.squawk) {
       note_code(reading, *other.squawk, Mode::kA, delays, level_m);
     }

@@ -95,13 +95,13 @@ void Contest::enter(Contender contender, const Forecast& expected) {
   const WallTime sent = scene_->context.to_utc(detection_->sent);
   if (contender.kind == Contender::Kind::kModeS) {
     const ModeSNeighbour& neighbour = scene_->table.mode_s()[contender.row];
-    enter({contender, neighbour.target, neighbour.probability(sent)}, expected, neighbour,
-          kModeSWingmanChance);
-  } else {
-    const Track& track = scene_->table.tracks()[contender.row];
-    enter({contender, track.correlation().mode_s.value_or(track.target()),
-           std::max(track.score().probability(sent), kLeastProbability)},
-          expected, track.codes(), track.wingman_chance());
+    if (enter({contender, neighbour.target}, expected, neighbour, kModeSWingmanChance)) {
+      entries_.back().probability = neighbour.probability(sent);
+    }
+  } else if (const Track& track = scene_->table.tracks()[contender.row];
+             enter({contender, track.correlation().mode_s.value_or(track.target())}, expected,
+                   track.codes(), track.wingman_chance())) {
+    entries_.back().probability = std::max(track.score().probability(sent), kLeastProbability);
   }
 }
 
@@ -172,13 +172,13 @@ void Contest::enter(const Track& new_track) {
 }
 
 template <class Codes>
-void Contest::enter(Entry entry, const Forecast& expected, const Codes& codes,
+bool Contest::enter(Entry entry, const Forecast& expected, const Codes& codes,
                     double wingman_chance) {
   entry.expected = expected.position;
   entry.sigma_m = std::sqrt(expected.level_m2());
   entry.apart_m2 = level_distance_m2(expected.position, detection_->position);
   if (entry.apart_m2 > square(kCompanionM) && is_out_of_time(expected)) {
-    return;
+    return false;
   }
   fit(entry, expected);
   if (entry.members != 0) {
@@ -192,7 +192,9 @@ void Contest::enter(Entry entry, const Forecast& expected, const Codes& codes,
   }
   if (entry.odds > kLeastOdds || entry.apart_m2 < square(kCompanionM)) {
     entries_.push_back(entry);
+    return true;
   }
+  return false;
 }
 
 // Of a reply that is on time for its interrogation, whether one from there would not have been.
@@ -250,7 +252,13 @@ void Contest::fit(Entry& entry, const Forecast& expected) const {
 
   // A place that is vague, or far off, is no place to take ranges as linear.
   const bool sharp = expected.covariance_m2.trace() < square(2 * kLinearM);
-  std::optional<Cues> near;
+  std::optional<Cues> farther;
+  const auto cues_near = [&](const Ecef& place) {
+    return (place - cues_.about).squaredNorm() < square(kLinearM)
+               ? &cues_
+               : &farther.emplace(detection_->cues_at(place, context));
+  };
+  const Cues* near = &cues_;
   if (sharp) {
     near = cues_near(expected.position);
     try_with(*near, 1, Eigen::Vector3d::Zero());
@@ -283,12 +291,6 @@ void Contest::fit(Entry& entry, const Forecast& expected) const {
       try_with(*near, manoeuvre.chance(expected.seconds), spread_m2);
     }
   }
-}
-
-Cues Contest::cues_near(const Ecef& place) const {
-  return (place - cues_.about).squaredNorm() < square(kLinearM)
-             ? cues_
-             : detection_->cues_at(place, scene_->context);
 }
 
 // Neighbours often share a squawk or a level.

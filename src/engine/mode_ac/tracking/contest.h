@@ -76,11 +76,11 @@ class Contest {
 
   void enter(Contender contender, const Forecast& expected);
   void enter_farther(std::span<const std::pair<Contender, Forecast>> entered);
+  // False if it is neither a rival nor a companion.
   template <class Codes>
-  void enter(Entry entry, const Forecast& expected, const Codes& codes, double wingman_chance = 0);
+  bool enter(Entry entry, const Forecast& expected, const Codes& codes, double wingman_chance = 0);
   [[nodiscard]] bool is_out_of_time(const Forecast& expected) const;
   void fit(Entry& entry, const Forecast& expected) const;
-  [[nodiscard]] Cues cues_near(const Ecef& place) const;
   [[nodiscard]] CodeReading read(const Entry& sender) const;
   void weigh_bystanders(const Entry& sender, Assignment& reply) const;
   [[nodiscard]] double unknown_chance(const CodeReading& reading) const;
