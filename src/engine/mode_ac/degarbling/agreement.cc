@@ -51,24 +51,30 @@ struct Branch {
 
 class Search {
  public:
-  Search(const Cues& cues, double least_odds, std::size_t fewest)
+  Search(const Cues& cues, const Branch& root, double least_odds, std::size_t fewest)
       : count_(cues.all.size()), fewest_(fewest) {
     best_.odds = least_odds;
     const Cue& first = cues.all.front();
     // A cue that is worth far more than the rest leaves every branch hope until it has been tried.
     const bool last_first = cues.all.back().source == Cue::kInterrogation;
-    steps_[count_].hope = 1;
-    for (std::size_t i = count_ - 1; i > 0; --i) {
+    for (std::size_t i = 1; i < count_; ++i) {
       const Cue& cue = !last_first ? cues.all[i] : cues.all[i > 1 ? i - 1 : count_ - 1];
       const Eigen::Vector3d off = cue.direction - first.direction;
-      const double peak_m = cue.worth_m * kPeakDensity;
       steps_[i] = {{Pair{off.x(), off.y()}, Pair{off.z(), -1}},
                    cue.sent_m - first.sent_m,
                    cue.variance_m2,
-                   peak_m,
-                   steps_[i + 1].hope * std::max(peak_m / std::sqrt(cue.variance_m2), 1.0),
+                   cue.worth_m * kPeakDensity,
+                   1,
                    1U << cue.source,
                    cue.station_bit};
+    }
+    if (last_first || count_ > kMostHearings) {
+      put_best_first(root, last_first ? 2 : 1);
+    }
+    steps_[count_].hope = 1;
+    for (std::size_t i = count_ - 1; i > 0; --i) {
+      Step& step = steps_[i];
+      step.hope = steps_[i + 1].hope * std::max(step.peak_m / std::sqrt(step.variance_m2), 1.0);
     }
   }
 
@@ -80,8 +86,8 @@ class Search {
       return;
     }
     for (std::size_t i = from; i < count_; ++i) {
-      if (branch.odds * steps_[i].hope <= best_.odds || updates_ >= kMostUpdates ||
-          branch.count + count_ - i < fewest_) {
+      if (branch.count + count_ - i < fewest_ || branch.odds * steps_[i].hope <= best_.odds ||
+          updates_ >= kMostUpdates) {
         return;
       }
       if ((branch.stations & steps_[i].station_bit) == 0) {
@@ -113,14 +119,48 @@ class Search {
     std::uint32_t station_bit;
   };
 
+  static Four pull_of(const Branch& branch, const Step& step) {
+    const auto& [east, north, up, own] = branch.covariance;
+    return Four{-own.low, -own.high}
+        .plus(east, step.row[0])
+        .plus(north, step.row[1])
+        .plus(up, step.row[2]);
+  }
+
+  // In a crowd many cues are strangers'. If those that fit the root best are tried first, the first
+  // branch is nearly the best, and bounds the rest. Those that are far off are not tried at all.
+  void put_best_first(const Branch& root, std::size_t from) {
+    constexpr double kHopeless2 = 25;  // In squared standard deviations.
+
+    std::array<Step, kMostCues> kept;
+    std::array<double, kMostCues> promises;
+    std::size_t count = 0;
+    for (const Step& step : std::span(steps_).first(count_).subspan(std::min(from, count_))) {
+      const double variance_m2 = step.row.dot(pull_of(root, step)) + step.variance_m2;
+      if (const double miss_m2 = maths::square(step.later_m); miss_m2 < kHopeless2 * variance_m2) {
+        const double weight = 1 / variance_m2;
+        promises[count] = std::max(0.0, step.peak_m * density(miss_m2 * weight, weight));
+        kept[count++] = step;
+      }
+    }
+    for (std::size_t i = 0; i < count; ++i) {
+      std::size_t rank = from;
+      for (std::size_t j = 0; j < i; ++j) {
+        rank += static_cast<std::size_t>(promises[j] >= promises[i]);
+      }
+      for (std::size_t j = i + 1; j < count; ++j) {
+        rank += static_cast<std::size_t>(promises[j] > promises[i]);
+      }
+      steps_[rank] = kept[i];
+    }
+    count_ = std::min(from, count_) + count;
+  }
+
   void try_with(const Branch& branch, std::size_t i) {
     const Step& step = steps_[i];
     const auto& [east, north, up, own] = branch.covariance;
     ++updates_;
-    const Four pull = Four{-own.low, -own.high}
-                          .plus(east, step.row[0])
-                          .plus(north, step.row[1])
-                          .plus(up, step.row[2]);
+    const Four pull = pull_of(branch, step);
     const double variance_m2 = step.row.dot(pull) + step.variance_m2;
     const double miss_m = step.later_m - step.row.dot(branch.state);
     if (miss_m * miss_m > kGate2 * variance_m2) {
@@ -183,7 +223,7 @@ Agreement best_agreement(const Cues& cues, const Eigen::Matrix3d& covariance_m2,
                              Pair{covariance_m2(i, 2), 0}};
   }
   root.covariance[3].high[1] = first.variance_m2;
-  Search search(cues, least_odds, fewest);
+  Search search(cues, root, least_odds, fewest);
   search.grow(root, 1);
   return search.best();
 }

@@ -1,6 +1,9 @@
 #include "engine/mode_ac/degarbling/degarbler.h"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
+#include <ranges>
 
 #include "base/contains.h"
 
@@ -21,13 +24,13 @@ NetworkTime sent_time(const Gated& one, const SearchGate& gate) {
   return gate.middle() + Duration{static_cast<std::int64_t>(one.sent_m * (1 / kLightMetresPerNs))};
 }
 
-// Whether the first and three at other stations may have been sent with that code.
-bool enough(std::span<const Gated> gated, const Reading& reading) {
+// Whether the first and enough at other stations may have been sent with that code.
+bool enough(std::span<const Gated> gated, const Reading& reading, std::size_t fewest) {
   std::uint32_t views = 0;
   for (const Gated& one : gated) {
     views |= static_cast<std::uint32_t>(reading.allows(one.code)) << one.view;
   }
-  for (std::size_t fewer = 1; fewer < kFewestArrivals; ++fewer) {
+  for (std::size_t fewer = 1; fewer < fewest; ++fewer) {
     views &= views - 1;
   }
   return views != 0 && reading.allows(gated.front().code);
@@ -43,51 +46,108 @@ Group group_of(const ReplyHypothesis& reply, const Pool& pool) {
   return group;
 }
 
-std::span<const ReplyHypothesis> Degarbler::find(const SearchGate& gate,
-                                                 const DetectionRates& rates) {
+bool Degarbler::aim(const SearchGate& gate, const DetectionRates& rates) {
   replies_.clear();
   if (spent()) {
-    return {};
+    return false;
   }
   budget_ -= kStationCost * std::ssize(rates.all());
-  if (!gated_.list(gate, rates)) {
-    return {};
-  }
-  const double window_m = gated_.window_m();
-  const std::span<const Gated> clustered = gated_.clustered();
-  budget_ -= kGatedCost * static_cast<std::int64_t>(gated_.count()) +
-             kClusteredCost * std::ssize(clustered);
-  std::size_t end = 0;
-  for (std::size_t first = 0; first + kFewestArrivals <= clustered.size() && !spent(); ++first) {
-    const auto is_within = [&](std::size_t i) {
-      return clustered[i].sent_m - clustered[first].sent_m < window_m;
-    };
-    if (!is_within(first + kFewestArrivals - 1)) {
-      continue;
-    }
-    end = std::max(end, first + kFewestArrivals);
-    while (end < clustered.size() && is_within(end)) {
-      ++end;
-    }
-    const NetworkTime sent = sent_time(clustered[first], gate);
-    if (sent < gate.from || sent >= gate.to) {
-      continue;
-    }
-    const auto cluster = clustered.subspan(first, std::min(end - first, kMostCues));
-    for (const Reading& reading : gated_.readings(gate)) {
-      if (enough(cluster, reading)) {
-        examine(cluster, reading, gate);
-      }
-    }
-  }
-  for (ReplyHypothesis& reply : replies_) {
-    add_nearby(reply, gate);
+  return gated_.aim(gate, rates);
+}
+
+std::span<const ReplyHypothesis> Degarbler::find(const SearchGate& gate,
+                                                 const DetectionRates& rates) {
+  if (aim(gate, rates)) {
+    search({gate.from, gate.to}, gate);
   }
   return replies_;
 }
 
+Degarbler::Span Degarbler::span_of(const Interrogation& pulse, const SearchGate& gate) {
+  constexpr double kSigmas = 3;
+  const Ecef position = gate.position_at(pulse.sent);
+  const Duration reach =
+      light_time(kSigmas * std::sqrt(pulse.variance_m2_at(position) +
+                                     2 * (gate.covariance_m2(0, 0) + gate.covariance_m2(1, 1))));
+  const NetworkTime sent = pulse.answered_at(position);
+  return {sent - reach, sent + reach, &pulse};
+}
+
+std::span<const ReplyHypothesis> Degarbler::find_answers(const SearchGate& gate,
+                                                         const DetectionRates& rates,
+                                                         std::span<const Interrogation> pulses,
+                                                         std::size_t wanted) {
+  // The further replies of a wide beam add little.
+  constexpr std::size_t kMostTries = 5;
+  constexpr double kSureOdds = 1e8;
+
+  if (!aim(gate, rates)) {
+    return {};
+  }
+  std::array<Span, kMostPulses> spans;
+  std::array<std::size_t, kMostPulses> signs{};
+  for (std::size_t i = 0; i < pulses.size(); ++i) {
+    spans.at(i) = span_of(pulses[i], gate);
+    signs.at(i) = pulses.size() > 1 ? gated_.list(spans.at(i).from, spans.at(i).to) : gate.fewest;
+  }
+  // Radars ask for the squawk and the altitude in turn, so the next pulse should be of the other.
+  std::optional<std::size_t> last_sure;
+  for (std::size_t tries = 0; tries < kMostTries && wanted > 0; ++tries) {
+    const auto promise = [&](std::size_t i) {
+      return signs.at(i) * (last_sure && (i ^ *last_sure) % 2 != 0 ? 2 : 1);
+    };
+    const std::size_t best =
+        std::ranges::max(std::views::iota(std::size_t{0}, kMostPulses), {}, promise);
+    if (std::exchange(signs.at(best), 0) < gate.fewest) {
+      break;
+    }
+    const std::size_t before = replies_.size();
+    search(spans.at(best), gate);
+    if (replies_.size() > before && replies_.back().odds > kSureOdds) {
+      last_sure = best;
+      --wanted;
+    }
+  }
+  std::ranges::sort(replies_, {}, &ReplyHypothesis::sent);
+  return replies_;
+}
+
+void Degarbler::search(const Span& span, const SearchGate& gate) {
+  const std::size_t before = replies_.size();
+  const auto count = static_cast<std::int64_t>(gated_.list(span.from, span.to));
+  budget_ -= kGatedCost * static_cast<std::int64_t>(gated_.count()) + kClusteredCost * count;
+  const double window_m = gated_.window_m();
+  const std::span<const Gated> clustered = gated_.sort_clustered();
+  std::size_t end = 0;
+  for (std::size_t first = 0; first + gate.fewest <= clustered.size() && !spent(); ++first) {
+    const auto is_within = [&](std::size_t i) {
+      return clustered[i].sent_m - clustered[first].sent_m < window_m;
+    };
+    if (!is_within(first + gate.fewest - 1)) {
+      continue;
+    }
+    end = std::max(end, first + gate.fewest);
+    while (end < clustered.size() && is_within(end)) {
+      ++end;
+    }
+    const NetworkTime sent = sent_time(clustered[first], gate);
+    if (sent < span.from || sent >= span.to) {
+      continue;
+    }
+    const auto cluster = clustered.subspan(first, std::min(end - first, kMostCues));
+    for (const Reading& reading : gated_.readings()) {
+      if (enough(cluster, reading, gate.fewest)) {
+        examine(cluster, reading, span, gate);
+      }
+    }
+  }
+  for (ReplyHypothesis& reply : std::span(replies_).subspan(before)) {
+    add_nearby(reply, gate);
+  }
+}
+
 // Looks for a reply that holds the first of `gated`. It may replace the last hypothesis.
-void Degarbler::examine(std::span<const Gated> gated, const Reading& reading,
+void Degarbler::examine(std::span<const Gated> gated, const Reading& reading, const Span& span,
                         const SearchGate& gate) {
   Cues cues{.first_odds = gated_.first_odds(gated.front(), reading)};
   boost::container::static_vector<Pool::Place, kMostCues> places;
@@ -100,14 +160,15 @@ void Degarbler::examine(std::span<const Gated> gated, const Reading& reading,
   }
   const NetworkTime sent = sent_time(gated.front(), gate);
   const double first_odds = cues.first_odds;
-  if (gate.interrogation != nullptr) {
+  if (span.interrogation != nullptr) {
     cues.first_odds *= Interrogation::kStrayShare;
-    cues.all.push_back(gate.interrogation->cue_at(gate.position, gated_.axes(), gate.middle()));
+    cues.all.push_back(
+        span.interrogation->cue_at(gate.position_at(sent), gated_.axes(), gate.middle()));
   }
-  const bool rival = !replies_.empty() && sent - replies_.back().sent < kDeadTime;
+  const bool rival = !replies_.empty() && std::chrono::abs(sent - replies_.back().sent) < kDeadTime;
   const Agreement agreement =
       best_agreement(cues, gate.covariance_m2, rival ? replies_.back().odds : gate.least_odds,
-                     kFewestArrivals + cues.all.size() - places.size());
+                     gate.fewest + cues.all.size() - places.size());
   budget_ -= kCueCost * std::ssize(places) + kUpdateCost * agreement.updates;
   if (agreement.members == 0) {
     return;
@@ -130,7 +191,7 @@ void Degarbler::add_nearby(ReplyHypothesis& reply, const SearchGate& gate) {
   const double window_m = gated_.window_m();
   const auto code_of = [](const std::optional<ExpectedCode>& one) { return one ? one->code : -1; };
   const Reading& reading =
-      *std::ranges::find(gated_.readings(gate), code_of(reply.code),
+      *std::ranges::find(gated_.readings(), code_of(reply.code),
                          [&](const Reading& one) { return code_of(one.code); });
   const double sent_m =
       static_cast<double>((reply.sent - gate.middle()).count()) * kLightMetresPerNs;

@@ -41,9 +41,11 @@ struct ReplyHypothesis {
 
 [[nodiscard]] Group group_of(const ReplyHypothesis& reply, const Pool& pool);
 
-// Lives for one tick.
+// Nothing may be added to the pool or claimed while it lives.
 class Degarbler {
  public:
+  static constexpr std::size_t kMostPulses = 8;
+
   // Work is counted in units of about 5 ns, and stops when `budget` is spent.
   Degarbler(const Pool& pool, const Context& context, std::int64_t& budget)
       : pool_(pool), context_(context), budget_(budget), gated_(pool, context) {}
@@ -51,13 +53,30 @@ class Degarbler {
   // By rising time, and valid until the next call. They share no receptions.
   [[nodiscard]] std::span<const ReplyHypothesis> find(const SearchGate& gate,
                                                       const DetectionRates& rates);
+  // The same for the answers to some pulses of one radar, within the gate's span. It tries those
+  // that most stations bear out first, and stops once it has `wanted` sure replies.
+  [[nodiscard]] std::span<const ReplyHypothesis> find_answers(const SearchGate& gate,
+                                                              const DetectionRates& rates,
+                                                              std::span<const Interrogation> pulses,
+                                                              std::size_t wanted = kMostPulses);
 
   [[nodiscard]] const Pool& pool() const { return pool_; }
   [[nodiscard]] const Context& context() const { return context_; }
   [[nodiscard]] bool spent() const { return budget_ <= 0; }
 
  private:
-  void examine(std::span<const Gated> gated, const Reading& reading, const SearchGate& gate);
+  // When the replies that are sought were sent.
+  struct Span {
+    NetworkTime from;
+    NetworkTime to;
+    const Interrogation* interrogation = nullptr;  // If only the answer to it is sought.
+  };
+
+  [[nodiscard]] static Span span_of(const Interrogation& pulse, const SearchGate& gate);
+  [[nodiscard]] bool aim(const SearchGate& gate, const DetectionRates& rates);
+  void search(const Span& span, const SearchGate& gate);
+  void examine(std::span<const Gated> gated, const Reading& reading, const Span& span,
+               const SearchGate& gate);
   void add_nearby(ReplyHypothesis& reply, const SearchGate& gate);
 
   const Pool& pool_;

@@ -9,11 +9,11 @@
 namespace wam::engine {
 
 struct Gated {
-  double sent_m = 0;  // Light's way from the gate's middle to the send time that it implies.
-  std::uint16_t row = 0;
+  double sent_m = 0;        // Light's way from the gate's middle to the send time that it implies.
+  std::uint32_t place = 0;  // Among the free receptions.
   Code code = 0;
-  std::uint16_t view = 0;
-  mutable std::int16_t overlaps = -1;  // Other free receptions. Counted when first asked for.
+  std::uint8_t view = 0;
+  mutable std::int8_t overlaps = -1;  // Other free receptions. Counted when first asked for.
 };
 
 // Those with one send time keep their order.

@@ -14,7 +14,7 @@ TEST(Gated, SortsAsAStableSortWouldAtEverySize) {
     sort_by_send_time(sorted);
     std::vector<Gated> expected = all;
     std::ranges::stable_sort(expected, {}, &Gated::sent_m);
-    ASSERT_TRUE(std::ranges::equal(sorted, expected, {}, &Gated::row, &Gated::row)) << row;
+    ASSERT_TRUE(std::ranges::equal(sorted, expected, {}, &Gated::place, &Gated::place)) << row;
     all.push_back({(row * 7 % 11 - 5) * 3e6 + row * 5 % 13 * 0.7, row});
   }
 }

@@ -4,6 +4,9 @@
 
 #include <Eigen/Core>
 #include <cmath>
+#include <cstring>
+
+#include "engine/solving/quad.h"
 
 namespace wam::engine {
 
@@ -27,5 +30,18 @@ struct VectorPair {
   }
   [[nodiscard]] Pair norm() const { return roots(x * x + (y * y + z * z)); }
 };
+
+// Four floats of a list, from `first` on.
+template <class Floats>
+Quad quad_at(const Floats& floats, std::size_t first) {
+  Quad quad;
+  std::memcpy(&quad, &floats[first], sizeof quad);
+  return quad;
+}
+
+template <class Floats>
+void store(Quad quad, Floats& floats, std::size_t first) {
+  std::memcpy(&floats[first], &quad, sizeof quad);
+}
 
 }  // namespace wam::engine

@@ -2,29 +2,22 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <deque>
+#include <span>
 #include <vector>
 
-#include "engine/mode_ac/tracking/contest.h"
+#include "engine/mode_ac/tracking/scene.h"
 
 namespace wam::engine {
 
 // A reply that a track has found. It may yet go to another.
-struct Proposal {
-  Proposal(std::uint32_t row, const ReplyHypothesis& reply, const Scene& scene)
-      : searcher(row),
-        odds(reply.odds),
-        detection(detection_of(reply, scene.pool, scene.sweeps)),
-        contest(detection, scene) {}
-
-  std::uint32_t searcher;  // Its row.
-  double odds;
-  Detection detection;
-  Contest contest;  // It points to the detection, so a proposal stays in its place.
+struct Find {
+  std::uint32_t searcher = 0;  // Its row.
+  ReplyHypothesis reply;
 };
 
 struct SearchResult {
-  std::vector<std::unique_ptr<Proposal>> proposals;
+  std::deque<Find> finds;
   std::int64_t work = 0;      // In the degarbler's units.
   std::size_t cut_short = 0;  // Searches that ran out of their budget.
 };
@@ -40,7 +33,7 @@ struct SearchResult {
 // receptions are of replies sent from `from` until `to`.
 [[nodiscard]] SearchResult search_pool(WallTime from, WallTime to, const Scene& scene);
 
-// For a proposal that has lost receptions to a better one.
-[[nodiscard]] SearchResult search_again(const Proposal& lost, const Scene& scene);
+// For finds that have lost receptions to better ones.
+[[nodiscard]] SearchResult search_again(std::span<const Find* const> lost, const Scene& scene);
 
 }  // namespace wam::engine

@@ -3,8 +3,10 @@
 
 #include <Eigen/Core>
 #include <boost/container/static_vector.hpp>
+#include <span>
 
 #include "engine/mode_ac/interrogations/interrogation.h"
+#include "engine/solving/solver.h"
 #include "geo/geodesy.h"
 #include "geo/time.h"
 #include "radio/mode_ac.h"
@@ -33,18 +35,9 @@ struct SearchGate {
   double other_share = 0;  // Of the aircraft's replies, those with none of these codes.
   // A reply must beat these. Those below would gain a track nothing in the thickest crowd.
   double least_odds = 100;
-  const Interrogation* interrogation = nullptr;  // If only the answer to it is sought.
-
-  // The gate must have its position and covariance.
-  void narrow_to(const Interrogation& answered) {
-    constexpr double kSigmas = 3;
-    const double sigma_m = std::sqrt(answered.variance_m2_at(position) +
-                                     2 * (covariance_m2(0, 0) + covariance_m2(1, 1)));
-    const NetworkTime sent = answered.answered_at(position);
-    from = sent - light_time(kSigmas * sigma_m);
-    to = sent + light_time(kSigmas * sigma_m);
-    interrogation = &answered;
-  }
+  std::size_t fewest = kFewestArrivals;  // Stations.
+  // The mean times of volleys that need no search, rising.
+  std::span<const NetworkTime> skipped;
 
   [[nodiscard]] NetworkTime middle() const { return from + (to - from) / 2; }
   [[nodiscard]] Ecef position_at(NetworkTime time) const {

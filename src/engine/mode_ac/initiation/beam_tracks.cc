@@ -52,13 +52,13 @@ std::optional<Discovery> track_from(const BeamSeed& seed, std::span<const Pulse>
                                      .cwiseAbs2();
   Discovery found{{{first, seed.position, motion}, traffic.rates, kSeedScore}};
   for (const Pulse& pulse : pulses) {
-    const WallTime time = context.to_utc(pulse.heard);
-    SearchGate gate = found.track.gate(time, time, context);
+    const auto [from, to] = replies_to({&pulse, 1});
+    SearchGate gate = found.track.gate(context.to_utc(from), context.to_utc(to), context);
     if (gate.codes.empty()) {
       gate.codes.push_back({seed.altitude, true});
     }
-    gate.narrow_to(*pulse.interrogation);
-    for (const ReplyHypothesis& reply : degarbler.find(gate, traffic.rates)) {
+    for (const ReplyHypothesis& reply :
+         degarbler.find_answers(gate, traffic.rates, {&pulse.interrogation.value(), 1})) {
       if (offer(detection_of(reply, scene.pool, scene.sweeps), found.track, scene)) {
         std::ranges::copy(reply.members, std::back_inserter(found.places));
       }
@@ -103,13 +103,33 @@ std::vector<Ecef> mode_s_in_beam(const Pulse& pulse, const Scene& scene) {
   return places;
 }
 
+// Its replies would go to that aircraft.
+bool is_known(const BeamSeed& seed, WallTime time, const Scene& scene) {
+  constexpr double kSameM = 60;
+
+  bool known = false;
+  const auto compare = [&](const Forecast& expected) {
+    known |= expected.level_m2() < maths::square(kWellPlacedM) &&
+             (expected.position - seed.position).squaredNorm() < maths::square(kSameM);
+  };
+  const Eigen::Vector3f ground_m = ground_below(seed.position);
+  scene.table.tracks_near(ground_m, [&](const Track& track, std::uint32_t /*row*/) {
+    compare(track.motion().predict(time));
+  });
+  scene.table.mode_s_near(ground_m, [&](const ModeSNeighbour& neighbour, std::uint32_t /*row*/) {
+    compare(neighbour.in_steady_flight(time));
+  });
+  return known;
+}
+
 void search(Stack& stack, const Scene& scene) {
   std::int64_t budget = kBudget;
   Degarbler degarbler(scene.pool, scene.context, budget);
   for (const BeamSeed& seed : search_beam(stack.pulses, stack.sweep->stations,
                                           mode_s_in_beam(stack.pulses[kStacked / 2], scene),
                                           scene.pool, scene.context, stack.cost)) {
-    if (!scene.surroundings.covers(seed.position)) {
+    if (!scene.surroundings.covers(seed.position) ||
+        is_known(seed, scene.context.to_utc(stack.pulses[kStacked / 2].heard), scene)) {
       continue;
     }
     if (std::optional<Discovery> one = track_from(seed, stack.pulses, degarbler, scene)) {

@@ -31,7 +31,7 @@ constexpr double kLeastHeightM2 = -square(1500);
 constexpr double kBusyInflowPerS = 40;
 constexpr std::size_t kFewestInBurst = 3;
 // Only a sample is searched where the lanes find nearly all aircraft, and where searching the beams
-// finds all that send an altitude.
+// finds all that send an altitude. Stations take turns.
 constexpr TickNumber kTicksBetweenSamples = 16;
 
 // A reception this far from the prediction gives half a vote. A place needs more than one station
@@ -364,7 +364,7 @@ std::vector<Seed> find_seeds(const Pool& pool, const Sweeps& sweeps,
     if (pool.inflow_per_s(station) > kBusyInflowPerS && !context.clocks().refuses(station)) {
       busy.push_back(station);
       if ((!sweeps.wanted(station, context.now()) || sweeps.serve(station, context.now())) &&
-          context.tick().number % kTicksBetweenSamples != 0) {
+          (context.tick().number + station) % kTicksBetweenSamples != 0) {
         continue;
       }
       const std::uint32_t first = pool.first_from(station, from);

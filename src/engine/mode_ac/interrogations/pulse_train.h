@@ -23,6 +23,8 @@ constexpr Duration kLongestPulseGap = 21ms;
 
 // The receptions of the replies to one pulse. A plain value that serial.h can encode.
 struct Volley {
+  static constexpr std::size_t kFewestOfStrong = 8;  // Repeats. One aircraft may give fewer.
+
   NetworkTime heard;  // About their mean time.
   // Between the last few pulses, the newest last. Empty for the first.
   boost::container::static_vector<Duration, 8> gaps;

@@ -30,8 +30,13 @@ struct Pulse {
   }
 };
 
+// From when until when the replies to these dated pulses were sent, at the most.
+[[nodiscard]] std::pair<NetworkTime, NetworkTime> replies_to(std::span<const Pulse> pulses);
+
 // One pass of a radar's beam over a crowd.
 struct Sweep {
+  static constexpr std::size_t kMostStations = 32;
+
   Ecef station = Ecef::Zero();         // Where it was first heard.
   std::vector<StationIndex> stations;  // The busiest near there.
   std::vector<Pulse> pulses;           // Of the last second, by rising time.
@@ -75,6 +80,8 @@ class Sweeps {
   void on_reply(Target aircraft, const Ecef& position, double sigma_m, NetworkTime sent);
 
   [[nodiscard]] std::span<const Sweep> all() const { return sweeps_; }
+  // When the replies to the dated pulses were heard, rising.
+  [[nodiscard]] std::vector<NetworkTime> dated_volleys() const;
   // For the pulses from `from` until `to` that are not dated.
   [[nodiscard]] std::vector<ScoutingArea> scouting_areas(NetworkTime from, NetworkTime to) const;
   // Whether dated sweeps have lately passed over the crowd that the station hears.

@@ -253,14 +253,9 @@ void Contest::fit(Entry& entry, const Forecast& expected) const {
   // A place that is vague, or far off, is no place to take ranges as linear.
   const bool sharp = expected.covariance_m2.trace() < square(2 * kLinearM);
   std::optional<Cues> farther;
-  const auto cues_near = [&](const Ecef& place) {
-    return (place - cues_.about).squaredNorm() < square(kLinearM)
-               ? &cues_
-               : &farther.emplace(detection_->cues_at(place, context));
-  };
   const Cues* near = &cues_;
   if (sharp) {
-    near = cues_near(expected.position);
+    near = &cues_near(expected.position, farther);
     try_with(*near, 1, Eigen::Vector3d::Zero());
     if (std::cmp_greater_equal(std::popcount(entry.members), detection_->grouped) &&
         entry.timing_odds > unknown_odds_ * 100) {
@@ -275,11 +270,12 @@ void Contest::fit(Entry& entry, const Forecast& expected) const {
                         std::sqrt(expected.covariance_m2(2, 2))};
     if (const auto fix =
             detection_->solve(detection_->all_grouped(), detection_->position, height, context)) {
-      near = cues_near(fix->position_ecef_m);
+      near = &cues_near(fix->position_ecef_m, farther);
     } else if (!sharp) {
-      near = cues_near(detection_->position +
-                       (height.value_m - vertical_at(detection_->position).height_m) *
-                           axes.row(2).transpose());
+      near = &cues_near(
+          detection_->position + (height.value_m - vertical_at(detection_->position).height_m) *
+                                     axes.row(2).transpose(),
+          farther);
     }
   }
   if (!sharp) {
@@ -291,6 +287,12 @@ void Contest::fit(Entry& entry, const Forecast& expected) const {
       try_with(*near, manoeuvre.chance(expected.seconds), spread_m2);
     }
   }
+}
+
+const Cues& Contest::cues_near(const Ecef& place, std::optional<Cues>& room) const {
+  return (place - cues_.about).squaredNorm() < square(kLinearM)
+             ? cues_
+             : room.emplace(detection_->cues_at(place, scene_->context));
 }
 
 // Neighbours often share a squawk or a level.

@@ -81,6 +81,7 @@ class Contest {
   bool enter(Entry entry, const Forecast& expected, const Codes& codes, double wingman_chance = 0);
   [[nodiscard]] bool is_out_of_time(const Forecast& expected) const;
   void fit(Entry& entry, const Forecast& expected) const;
+  [[nodiscard]] const Cues& cues_near(const Ecef& place, std::optional<Cues>& room) const;
   [[nodiscard]] CodeReading read(const Entry& sender) const;
   void weigh_bystanders(const Entry& sender, Assignment& reply) const;
   [[nodiscard]] double unknown_chance(const CodeReading& reading) const;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <bit>
-#include <queue>
+#include <bitset>
 
 #include "engine/mode_ac/two_places.h"
 
@@ -62,26 +62,67 @@ bool ModeAcTracker::Step::is_claimed(const Detection::Reception& reception) cons
   return reception.place && pool_[*reception.place].claimed();
 }
 
-// The likeliest reply takes its receptions first, so each is in at most one.
+bool ModeAcTracker::Step::has_lost(const Find& find) const {
+  return std::ranges::any_of(find.reply.members,
+                             [&](Pool::Place place) { return pool_[place].claimed(); });
+}
+
+// The likeliest reply takes its receptions first, so each is in at most one. That goes by rounds: a
+// find waits while it shares a reception with a likelier one, and is sought again if it loses that.
 void ModeAcTracker::Step::share_out(SearchResult first) {
-  std::priority_queue<std::pair<double, std::size_t>> order;  // Odds, and places in `proposals_`.
-  const auto queue = [&](SearchResult found) {
-    count_work(found.work, found.cut_short);
-    for (auto& proposal : found.proposals) {
-      order.emplace(proposal->odds, proposals_.size());
-      proposals_.push_back(std::move(proposal));
+  constexpr std::size_t kBits = 1 << 16;  // Receptions that share one only wait a round.
+  const auto bit_of = [](Pool::Place place) { return (place.station * 1237 + place.row) % kBits; };
+
+  std::deque<SearchResult> results;
+  std::vector<const Find*> waiting;
+  for (results.push_back(std::move(first));;) {
+    count_work(results.back().work, results.back().cut_short);
+    for (const Find& find : results.back().finds) {
+      waiting.push_back(&find);
     }
-  };
-  queue(std::move(first));
-  while (!order.empty()) {
-    const Proposal& proposal = *proposals_[order.top().second];
-    order.pop();
-    const auto& receptions = proposal.detection.receptions;
-    if (std::ranges::any_of(std::span(receptions.data(), proposal.detection.grouped),
-                            [&](const auto& one) { return is_claimed(one); })) {
-      queue(search_again(proposal, scene_));
-    } else if (const std::optional<Decision> decision = proposal.contest.decide()) {
-      tell_those_beside(proposal.contest, decision);
+    if (waiting.empty()) {
+      return;
+    }
+    std::ranges::stable_sort(waiting, std::greater{},
+                             [](const Find* find) { return find->reply.odds; });
+    std::bitset<kBits> taken;
+    std::vector<const Find*> clear;
+    std::vector<const Find*> blocked;
+    for (const Find* find : waiting) {
+      const auto& members = find->reply.members;
+      if (std::ranges::any_of(members, [&](Pool::Place place) { return taken[bit_of(place)]; })) {
+        blocked.push_back(find);
+      } else {
+        std::ranges::for_each(members, [&](Pool::Place place) { taken.set(bit_of(place)); });
+        clear.push_back(find);
+      }
+    }
+    std::vector<const Find*> lost;
+    contest(clear, lost);
+    waiting.clear();
+    for (const Find* find : blocked) {
+      (has_lost(*find) ? lost : waiting).push_back(find);
+    }
+    results.push_back(search_again(lost, scene_));
+  }
+}
+
+// The winner of one may still take a reception that was only near it, and is another's.
+void ModeAcTracker::Step::contest(std::span<const Find* const> finds,
+                                  std::vector<const Find*>& lost) {
+  const std::size_t first = found_.size();
+  found_.resize(first + finds.size());
+  for_each(finds.size(), [&](std::size_t i) {
+    Offer& offer = found_[first + i];
+    offer.detection = detection_of(finds[i]->reply, pool_, scene_.sweeps);
+    offer.contest.emplace(offer.detection, scene_);
+  });
+  for (std::size_t i = 0; i < finds.size(); ++i) {
+    const Contest& held = found_[first + i].contest.value();
+    if (has_lost(*finds[i])) {
+      lost.push_back(finds[i]);
+    } else if (const std::optional<Decision> decision = held.decide()) {
+      tell_those_beside(held, decision);
       commit(*decision);
     }
   }

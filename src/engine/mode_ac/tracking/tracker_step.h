@@ -3,10 +3,11 @@
 #pragma once
 
 #include <boost/container/vector.hpp>
+#include <deque>
 #include <map>
-#include <memory>
 
 #include "engine/mode_ac/degarbling/pool_search.h"
+#include "engine/mode_ac/tracking/contest.h"
 #include "engine/mode_ac/tracking/mode_ac_tracker.h"
 
 namespace wam::engine {
@@ -39,6 +40,8 @@ class ModeAcTracker::Step {
   void count_work(std::int64_t work, std::size_t cut_short);
   [[nodiscard]] bool is_claimed(const Detection::Reception& reception) const;
   void share_out(SearchResult first);
+  void contest(std::span<const Find* const> finds, std::vector<const Find*>& lost);
+  [[nodiscard]] bool has_lost(const Find& find) const;
   std::vector<const Plot*> assign(std::span<const Plot* const> plots);
   [[nodiscard]] bool is_elsewhere(std::uint32_t row, const Plot& plot) const;
   void tell_those_beside(const Contest& contest, const std::optional<Decision>& decision);
@@ -74,7 +77,7 @@ class ModeAcTracker::Step {
   std::uint32_t& next_id_;
   RefusalCounts& refusals_;
   Yield& yield_;
-  std::vector<std::unique_ptr<Proposal>> proposals_;
+  std::deque<Offer> found_;                 // The replies that searches have found.
   boost::container::vector<Offer> offers_;  // The lanes' plots.
   // By row. Every track that has had a reply in this tick is here.
   std::map<std::uint32_t, std::vector<Assignment>> assigned_;
