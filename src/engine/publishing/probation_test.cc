@@ -20,7 +20,7 @@ class OnProbation : public testing::Test {
     std::optional<std::uint16_t> squawk = 04321;
     std::optional<std::int32_t> altitude_ft = 5000;
     bool squawk_in_doubt = false;
-    Velocity velocity;
+    std::optional<Velocity> velocity = Velocity{};
     std::uint32_t major_cm = 1200;
     std::optional<float> solved_at_m;
   };
@@ -227,7 +227,18 @@ TEST_F(OnProbation, WhateverTheVelocityOfTheOneThatComesToIt) {
   establish();
   fall_silent(7s);
   other.north_km = 0.2;
-  other.velocity = {16'000, 0};
+  other.velocity = Velocity{16'000, 0};
+  EXPECT_FALSE(next(other));
+}
+
+TEST_F(OnProbation, EvenIfTheShownTargetHasNoVelocityToTestThatBy) {
+  Seen other{.target = {TargetKind::kModeAc, 3}, .north_km = 3, .squawk = std::nullopt};
+  ASSERT_TRUE(next(other));
+  establish();
+  ASSERT_TRUE(next({.velocity = std::nullopt}));
+  fall_silent(1s);
+  other.north_km = 0.2;
+  other.velocity = Velocity{7500, 0};
   EXPECT_FALSE(next(other));
 }
 

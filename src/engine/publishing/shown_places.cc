@@ -23,6 +23,7 @@ constexpr double kOnePlaceM = 100;
 constexpr double kHopM = 200;  // A track passes so far now and then, as in a turn.
 constexpr double kSwerveM = 50;
 constexpr double kDriftMPerS = 10;
+constexpr double kHoppedDriftMPerS = 50;  // If only the report has a velocity, which may be false.
 constexpr double kUnknownDriftMPerS = 200;  // If neither has a velocity, as in a hard turn.
 constexpr double kOneLevelFt = 300;
 constexpr double kSteepFtPerS = 100;
@@ -152,7 +153,9 @@ bool ShownPlaces::may_be_taken(const Report& report) const { return has_alike(re
 
 bool ShownPlaces::has_alike(const Report& report, double within_m) const {
   return any_around(report, [within_m](const TrackState& other, const TrackState& own) {
-    const double drift = own.has_velocity || other.has_velocity ? kDriftMPerS : kUnknownDriftMPerS;
+    const double drift = other.has_velocity ? kDriftMPerS
+                         : own.has_velocity ? kHoppedDriftMPerS
+                                            : kUnknownDriftMPerS;
     return !are_told_apart(other, own) &&
            least_distance_m(other, own) <
                within_m + drift * std::abs(to_seconds(own.time - other.time));
