@@ -70,7 +70,6 @@ using Floats = Pack<float>;
 inline Doubles widened(hn::Vec<Doubles::FloatTag> floats) {
   return Doubles(hn::PromoteTo(Doubles::Tag(), floats));
 }
-inline Doubles widened(const float* from) { return widened(hn::LoadU(Doubles::FloatTag(), from)); }
 inline void store_narrowed(const Doubles& values, float* to) {
   hn::StoreU(hn::DemoteTo(Doubles::FloatTag(), values.all), Doubles::FloatTag(), to);
 }

@@ -2,6 +2,7 @@
 
 #include <Eigen/LU>
 #include <algorithm>
+#include <bit>
 #include <boost/container/static_vector.hpp>
 #include <utility>
 
@@ -48,6 +49,26 @@ Ecef place_at(const Course& course, WallTime time) {
          to_seconds(time - course.time) * course.velocity_m_per_s.cast<double>();
 }
 
+// How far from its course an aircraft may have got, on each level axis and in height.
+std::pair<double, double> leeway_m2(const Bearings& from, double seconds) {
+  return {square(kCourseM) + square(seconds) * from.course.velocity_variance +
+              square(0.5 * kManoeuvreMPerS2 * square(seconds)),
+          from.height_m2 + square(kClimbMPerS * seconds)};
+}
+
+// A Trial finds the place that suits both the arrivals and the course best. So it passes if the
+// place of their fix already does, as for nine replies in ten. The margin is for its being linear.
+bool keeps_to(const Bearings& from, WallTime time, const Fix& fix) {
+  constexpr double kMargin = 0.8;
+  const auto [level_m2, height_m2] = leeway_m2(from, to_seconds(time - from.course.time));
+  const Ecef& place = fix.position_ecef_m;
+  const Eigen::Vector3d off_m = place - place_at(from.course, time);
+  const double above_m2 = square(off_m.dot(place)) / place.squaredNorm();
+  return fix.left_out == 0 &&
+         fix.chi_square + (off_m.squaredNorm() - above_m2) / level_m2 + above_m2 / height_m2 <
+             kMargin * chi_square_limit(std::popcount(fix.used) - 1);
+}
+
 // The arrivals of one reply, against those that a course predicts. All is linear about that.
 class Trial {
  public:
@@ -55,28 +76,23 @@ class Trial {
       : from_(from), time_(time), seconds_(to_seconds(time - from.course.time)) {
     place_ = place_at(from.course, time);
     axes_ = rough_axes(place_);
-    const double height_m = vertical_at(place_).height_m;
+    const Rays rays = rays_to(place_, vertical_at(place_).height_m, 0, timings);
     const Eigen::Index count = std::ssize(timings);
     ByStation<4> rows(count, 4);
     ByStation<1> late_m(count);
     weight_.resize(count);
     for (Eigen::Index i = 0; i < count; ++i) {
-      const Timing& timing = timings[i];
-      const Eigen::Vector3d away_m = place_ - timing.station_ecef_m;
-      const double range_m = std::max(away_m.norm(), 1.0);
-      rows.row(i) << (axes_ * away_m / range_m).transpose(), 1;
-      late_m[i] = timing.time_ns * kLightMetresPerNs -
-                  radio_path_m(range_m, timing.station_height_m, height_m, timing.air);
-      weight_[i] = 1 / (timing.variance_ns2 * square(kLightMetresPerNs));
+      rows.row(i) = rays[i].row;
+      late_m[i] = rays[i].late_m;
+      weight_[i] = rays[i].weight;
     }
     late_m.array() -= late_m.mean();
     slope_ = weight_.asDiagonal() * rows;
-    const double flight_m2 = square(kCourseM) + square(seconds_) * from.course.velocity_variance +
-                             square(0.5 * kManoeuvreMPerS2 * square(seconds_));
+    const auto [flight_m2, height_m2] = leeway_m2(from, seconds_);
     Eigen::Matrix4d information = rows.transpose().lazyProduct(slope_);
     information.topLeftCorner<2, 2>() +=
         (from.level_m2.cast<double>() + flight_m2 * Eigen::Matrix2d::Identity()).inverse();
-    information(2, 2) += 1 / (from.height_m2 + square(kClimbMPerS * seconds_));
+    information(2, 2) += 1 / height_m2;
     covariance_m2_ = information.inverse();
     step_m_ = covariance_m2_ * slope_.transpose().lazyProduct(late_m);
     pull_ = weight_.cwiseProduct(late_m) - slope_.lazyProduct(step_m_);
@@ -163,11 +179,9 @@ bool rules_out_echoes(const Fix& fix, std::span<const Timing> timings,
   const Residuals& used = linear.used;
   for (Eigen::Index row = 0; row < std::ssize(timings); ++row) {
     const Eigen::Vector2d gain = linear.gain.row(row).head<2>();
-    const Eigen::Vector4d slope = used.slope.row(row);
-    const double visible = used.weight[row] - slope.dot(used.covariance_m2 * slope);
     const double late_m = gain.dot(off_m) / std::max(gain.squaredNorm(), 1e-12);
     if (late_m * gain.norm() > kHarmfulM &&
-        late_m * (used.pull[row] - 0.5 * visible * late_m) > -kDecisive) {
+        late_m * (used.pull[row] - 0.5 * used.visible[row] * late_m) > -kDecisive) {
       return false;
     }
   }
@@ -283,7 +297,7 @@ void EchoWatch::try_again(Suspect& suspect, WallTime time, std::span<const Timin
 }
 
 void EchoWatch::on_reply(WallTime time, std::span<const Timing> timings,
-                         std::optional<Height> stated, std::uint32_t corrected) {
+                         std::optional<Height> stated, std::uint32_t corrected, const Fix* own) {
   if (stated && !suspects_.empty() && suspects_.front().onset.had_altitude) {
     height_ = *stated;
     height_at_ = time;
@@ -304,7 +318,8 @@ void EchoWatch::on_reply(WallTime time, std::span<const Timing> timings,
     before_.course.time = {};  // Or a turn would pass for a step again.
   }
   const bool has_a_course = time - before_.course.time < kCourseLasts;
-  has_stepped_ = has_a_course && !Trial(before_, time, timings).fits(0, 0);
+  has_stepped_ = has_a_course && (own == nullptr || !keeps_to(before_, time, *own)) &&
+                 !Trial(before_, time, timings).fits(0, 0);
   if (has_stepped_ && suspects_.empty()) {
     suspect_any(before_, time, timings);
   }

@@ -28,9 +28,9 @@ struct Bearings {
 class EchoWatch {
  public:
   // Any reply that may be the aircraft's, whether or not it gives a fix. `stated` is the height by
-  // its own altitude, and `corrected` is as in Witnesses.
+  // its own altitude, and `corrected` is as in Witnesses. Its `own` fix only saves work.
   void on_reply(WallTime time, std::span<const Timing> timings, std::optional<Height> stated,
-                std::uint32_t corrected);
+                std::uint32_t corrected, const Fix* own = nullptr);
   // The track has then taken its fix, which gives it `course`. Only one that `is_steady` can show
   // a step.
   void on_fix(const Fix& fix, std::span<const Timing> timings, const Course& course,

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "engine/side_by_side.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "engine/estimation/fault_scales.cc"
 #include "engine/each_target.h"
@@ -185,6 +187,16 @@ StoryOf<Doubles> story_of(const Sizes<Numbers>& sizes, const Matrix<4, Numbers +
   return story;
 }
 
+// Of that quad and those after it.
+Column<4> columns_from(const Quad& first) {
+  hn::Vec<Doubles::FloatTag> a;
+  hn::Vec<Doubles::FloatTag> b;
+  hn::Vec<Doubles::FloatTag> c;
+  hn::Vec<Doubles::FloatTag> d;
+  hn::LoadInterleaved4(Doubles::FloatTag(), reinterpret_cast<const float*>(&first), a, b, c, d);
+  return {widened(a), widened(b), widened(c), widened(d)};
+}
+
 // What a fix makes of each fault's terms, whatever its size: the effect, and then a Seen for each
 // set of residuals.
 class FaultSums {
@@ -233,14 +245,7 @@ class FaultSums {
   }
 
   [[nodiscard]] Column<4> late_m(std::size_t first, std::size_t row) const {
-    hn::Vec<Doubles::FloatTag> x;
-    hn::Vec<Doubles::FloatTag> y;
-    hn::Vec<Doubles::FloatTag> z;
-    hn::Vec<Doubles::FloatTag> offset;
-    hn::LoadInterleaved4(Doubles::FloatTag(),
-                         reinterpret_cast<const float*>(&all_.at(all_.place_of(first), row)), x, y,
-                         z, offset);
-    return {widened(x), widened(y), widened(z), widened(offset)};
+    return columns_from(all_.at(all_.place_of(first), row));
   }
 
   // The map counts as one more measurement, of the height alone.
@@ -309,18 +314,19 @@ class FaultSums {
                                    Stories& stories) {
   thread_local std::vector<double> memory;
   FaultSums sums(all, fix, memory);
-  const std::size_t count = all.sizes().size();
+  const std::size_t count = all.size_count();
   const std::size_t first_story = stories.add(count);
   for (std::size_t i = 0; i < count; ++i) {
     stories.faults()[first_story + i] = all.faults()[all.owners()[i]];
   }
   for (std::size_t first = 0; first < count; first += kWidth) {
-    const auto field = [&](int number) { return widened(all.sizes().at(first, number)); };
-    const Sizes<3> sizes{
-        field(Latenesses::kChance), field(Latenesses::kUntested), field(Latenesses::kKind),
-        each_of<3>([&](int i) { return field(Latenesses::kMean + i); }), each_of<3>([&](int i) {
-          return each_of<3>([&](int j) { return field(Latenesses::kSpread + 3 * j + i); });
-        })};
+    const auto parts = each_of<Latenesses::kSizeParts>(
+        [&](int part) { return columns_from(all.size_part(first, part)); });
+    const auto number = [&](int i) { return parts[1 + i / 4][i % 4]; };
+    const Sizes<3> sizes{parts[0][1], parts[0][2], parts[0][0], each_of<3>(number),
+                         each_of<3>([&](int i) {
+                           return each_of<3>([&](int j) { return number(3 + 3 * j + i); });
+                         })};
     sums.choose(first);
     const auto seen_by = [&](int set) { return sums.seen(set); };
     store(story_of(sizes, sums.effect_m(), seen_by, fix, harmless_m), first_story + first, stories);

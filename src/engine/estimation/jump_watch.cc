@@ -26,11 +26,9 @@ bool stands_alone(const Fix& fix, std::span<const Timing> timings, bool clocks_o
   const LinearFix linear(fix, timings, false, 0);
   const Residuals& used = linear.used;
   for (Eigen::Index i = 0; i < std::ssize(timings); ++i) {
-    const Eigen::Vector4d slope = used.slope.row(i);
     const Eigen::Vector2d gain = linear.gain.row(i).head<2>();
     // The variance of this station's error, as the others measure it.
-    const double unseen_m2 =
-        1 / std::max(used.weight[i] - slope.dot(used.covariance_m2 * slope), 1e-12);
+    const double unseen_m2 = 1 / std::max(used.visible[i], 1e-12);
     const double shift_m = (gain * used.pull[i] * unseen_m2).norm();
     const double sigma_m = major_sigma_m(fix.covariance_m2 + unseen_m2 * gain * gain.transpose());
     if (!(shift_m + kSigmas * sigma_m < Stories::kPromisedM)) {

@@ -119,7 +119,7 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
       continue;
     }
     auto result = solve_on_track(aircraft.track, group.frame(), heard, witnesses);
-    aircraft.track.listen(group.frame(), heard, witnesses);
+    aircraft.track.listen(group.frame(), heard, witnesses, std::get_if<Fix>(&result));
     if (auto* fix = std::get_if<Fix>(&result)) {
       const WallTime sent = witnesses.sent(*fix);
       fix->height_is_own = !aircraft.track.heights().believed(sent).altitude(sent);

@@ -40,8 +40,22 @@ class ModeSSender {
   // A station heard a reply whose address parity guards, and its clock is not calibrated.
   void note_uncalibrated(WallTime now) { uncalibrated_ = now; }
 
-  // Starts to fetch from memory what locate() will need.
-  void prefetch_track() const { prefetch(std::span(aircraft_).first(aircraft_.empty() ? 0 : 1)); }
+  // Starts to fetch from memory what is needed of this itself, unless it has a sketch or echoes.
+  void prefetch() const {
+    prefetch_line(this);
+    prefetch_line(&uncalibrated_);
+    prefetch_line(reinterpret_cast<const std::byte*>(&sketch_ + 1) - 1);  // Whether it has one.
+  }
+  // Then these fetch what locate() and sweep() will need.
+  void prefetch_track() const {
+    engine::prefetch(std::span(aircraft_).first(aircraft_.empty() ? 0 : 1));
+  }
+  void prefetch_times() const {
+    prefetch_line(reinterpret_cast<const std::byte*>(this + 1) - 1);
+    if (!aircraft_.empty()) {
+      aircraft_.front().track.prefetch_times();
+    }
+  }
 
   // Notes empty slots and ends silent tracks. Call about once a second. True if one ended, which
   // changes what it wants.

@@ -88,8 +88,8 @@ class ModeSTrack {
   // Whether their altitudes are too far apart for one aircraft to have had both.
   [[nodiscard]] bool is_beyond_climb_of(const ModeSTrack& other) const;
 
-  // A reply that may be this aircraft's, before any fix of it is followed.
-  void listen(const Frame& frame, WallTime heard, const Witnesses& witnesses);
+  // A reply that may be this aircraft's, before any fix of it is followed. `fix` may be null.
+  void listen(const Frame& frame, WallTime heard, const Witnesses& witnesses, const Fix* fix);
   // `reply` was solved from this track's prediction, and is not where the aircraft could be.
   void note_stray(const SolvedReply& reply);
   // Late stations may bring a second group of a reply that was solved without them.
@@ -123,6 +123,13 @@ class ModeSTrack {
   [[nodiscard]] const ModeSHeights& heights() const { return heights_; }
   [[nodiscard]] const EchoWatch& echoes() const { return echoes_; }
   [[nodiscard]] const ModeSClaims& claims() const { return claims_; }
+
+  // Starts to fetch from memory what a sweep will need.
+  void prefetch_times() const {
+    prefetch_line(&confirmed_);
+    prefetch_line(&accounted_);
+    prefetch_line(&filter_);
+  }
 
   [[nodiscard]] const Target& target() const { return target_; }
   [[nodiscard]] bool announced() const { return announced_.ns != 0; }

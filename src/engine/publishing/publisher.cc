@@ -20,7 +20,11 @@ struct Publisher::State {
   Ledger ledger;
   Identities identities;
   Probation probation;
-  std::map<Target, WallTime> filled_until;  // The ends of seconds that gap fillers have served.
+  struct Filled {
+    Target target;
+    WallTime until;  // The end of the second that a gap filler has served.
+  };
+  TargetTable<Filled> filled;
   struct Heard {
     ModeAEmergency emergency;
     WallTime reported;
@@ -88,8 +92,8 @@ struct Publisher::State {
   }
 
   [[nodiscard]] bool is_filled(const Report& report) const {
-    const auto filled = filled_until.find(report.target);
-    return filled != filled_until.end() && report.time < filled->second;
+    const Filled* const own = filled.find(report.target);
+    return own != nullptr && report.time < own->until;
   }
 
   [[nodiscard]] static bool has_just_ended(const Target& target, const Publication& publication) {
@@ -102,7 +106,7 @@ struct Publisher::State {
           allow_for_dating(context, report) && publish(report, publication)) {
         Cadence cadence(report.target.id);
         cadence.reported(report.time);
-        filled_until[report.target] = cadence.next_due(Airspace::kTerminal);
+        filled.find_or_add(report.target).until = cadence.next_due(Airspace::kTerminal);
       }
     }
   }
@@ -176,9 +180,8 @@ struct Publisher::State {
 
   void sweep(Publication& publication) {
     const WallTime now = publication.tick.time;
-    std::erase_if(filled_until, [now](const auto& entry) {
-      return std::chrono::abs(now - entry.second) > kOldestReport;
-    });
+    filled.erase_if(
+        [now](const Filled& each) { return std::chrono::abs(now - each.until) > kOldestReport; });
     std::erase_if(emergencies, [now](const auto& entry) {
       return std::chrono::abs(now - entry.second.emergency.time) > kModeAEmergencyLasts;
     });
@@ -266,7 +269,7 @@ Bytes Publisher::save() const {
   writer.put(state_->second);
   writer.put(state_->identities);
   writer.put(state_->probation);
-  writer.put(state_->filled_until);
+  writer.put(state_->filled);
   writer.put(state_->emergencies);
   writer.put(state_->judge);
   return writer.take();
@@ -282,7 +285,7 @@ std::optional<Publisher> Publisher::load(ByteView saved) {
   reader.get(publisher.state_->second);
   reader.get(publisher.state_->identities);
   reader.get(publisher.state_->probation);
-  reader.get(publisher.state_->filled_until);
+  reader.get(publisher.state_->filled);
   reader.get(publisher.state_->emergencies);
   reader.get(publisher.state_->judge);
   if (!reader.ok() || reader.left() != 0) {

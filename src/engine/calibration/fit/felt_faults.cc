@@ -71,8 +71,7 @@ void FeltFaults::select_local(std::span<const float> gains, float least_m) {
     felt_count_ = next - felt_.data();
   }
   for (const Local& each : local()) {
-    prefetch_line(&each.size->mean_m);
-    prefetch_line(&each.size->fault.of_site);
+    prefetch_line(each.size);
   }
 }
 
@@ -126,7 +125,6 @@ void FeltFaults::select(const ByStation<3>& gain, double map_gain, double least_
 }
 
 [[gnu::flatten]] void FeltFaults::add_to(Latenesses& all) {
-  static_assert(Latenesses::kNowhere == Sum{}.place);
   const std::span<const std::uint32_t> selected = std::span(selected_).first(selected_count_);
   if (selected.empty()) {
     return;
@@ -146,11 +144,13 @@ void FeltFaults::select(const ByStation<3>& gain, double map_gain, double least_
     for (const RegionDoubts::Reach& reach : region_->reaches_of(*unknown)) {
       Quad terms;
       std::memcpy(&terms, reach.terms.data(), sizeof terms);
-      late_m[sums[reach.listed].place] += static_cast<float>(factor) * terms;
+      // The others go to several places, so that no sum waits for the one before.
+      late_m[std::max<std::size_t>(sums[reach.listed].place, reach.listed % Latenesses::kWidth)] +=
+          static_cast<float>(factor) * terms;
     }
   }
   for (const auto [listed, row] : std::span(delays_).first(delay_count_)) {
-    if (const std::uint32_t place = sums[listed].place; place != Latenesses::kNowhere) {
+    if (const std::uint32_t place = sums[listed].place; place != 0) {
       const Eigen::Vector3d slope = slope_of(region_->listed[listed].fault, sights_[row]);
       all.at(place, row) += quad_of({slope.x(), slope.y(), slope.z(), 0});
     }
@@ -158,13 +158,14 @@ void FeltFaults::select(const ByStation<3>& gain, double map_gain, double least_
   const Eigen::Matrix<float, 1, HeightEvidence::kTerms> weather = -weather_.cast<float>();
   for (const std::uint32_t listed : selected) {
     const RegionDoubts::Listed& fault = region_->listed[listed];
-    const std::uint32_t place = std::exchange(sums_[listed].place, Latenesses::kNowhere);
+    const std::uint32_t place = std::exchange(sums_[listed].place, 0);
     if (fault.weather) {
-      Quad& map_m = all.at(place, all.map_row());
+      Quad map_m{};
       for (int term = 0; term < HeightEvidence::kTerms; ++term) {
         const auto own = region_->weathers[*fault.weather].row(term);
         map_m += weather[term] * Quad{own[0], own[1], own[2], own[3]};
       }
+      all.at(place, all.map_row()) = map_m;
     }
     all.add_sizes(number++, region_->sizes_of(fault));
   }

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "engine/calibration/fit/region_doubts.h"
-#include "engine/side_by_side.h"
 #include "engine/solving/quad.h"
 
 namespace wam::engine {
@@ -16,18 +15,17 @@ namespace wam::engine {
 // It keeps its memory for the next fix.
 class Latenesses {
  public:
-  enum Field : std::uint8_t { kKind = 0, kChance = 1, kUntested = 2, kMean = 3, kSpread = 6 };
-  using Sizes = SideBySide<float, kSpread + 9>;  // The spread is by columns.
-  static constexpr std::size_t kWidth = Sizes::kWidth;
-  // A place whose rows may be added to, and are never read.
-  static constexpr std::uint32_t kNowhere = 0;
+  static constexpr std::size_t kWidth = 8;
+  // A size is its fault's kind, its chance and whether it is untested; and then its mean and the
+  // columns of its spread, four numbers at a time.
+  static constexpr std::size_t kSizeParts = 4;
 
   // After the rows of the arrivals comes one for the map of heights.
   void begin(std::size_t arrivals) {
     rows_ = arrivals + 1;
     terms_.resize(std::max(terms_.size(), rows_ * kWidth));
     faults_.clear();
-    sizes_.clear();
+    size_count_ = 0;
   }
 
   // Gives its number. No row is late at first.
@@ -43,16 +41,24 @@ class Latenesses {
 
   // Each fault needs at least one, and they must come in the order of the faults.
   void add_sizes(std::size_t number, std::span<const RegionDoubts::Size> sizes) {
-    owners_.resize(std::max(owners_.size(), sizes_.size() + sizes.size() + kWidth));
+    std::size_t count = size_count_;
+    size_count_ += sizes.size();
+    if (size_count_ + kWidth > owners_.size()) [[unlikely]] {
+      owners_.resize(2 * (size_count_ + kWidth));
+      sizes_.resize(kSizeParts * owners_.size());
+    }
+    const auto kind = static_cast<float>(faults_[number].kind);
     for (const auto& [chance, untested, mean_m, spread_m] : sizes) {
-      owners_[sizes_.size()] = static_cast<std::int64_t>(number);
-      sizes_.push_back({static_cast<float>(faults_[number].kind), chance, untested ? 1.0F : 0.0F,
-                        mean_m[0], mean_m[1], mean_m[2], spread_m(0), spread_m(1), spread_m(2),
-                        spread_m(3), spread_m(4), spread_m(5), spread_m(6), spread_m(7),
-                        spread_m(8)});
+      Quad* const parts = &sizes_[place_of_size(count)];
+      parts[0] = Quad{kind, chance, static_cast<float>(untested), 0};
+      parts[kWidth] = Quad{mean_m[0], mean_m[1], mean_m[2], spread_m(0)};
+      parts[2 * kWidth] = Quad{spread_m(1), spread_m(2), spread_m(3), spread_m(4)};
+      parts[3 * kWidth] = Quad{spread_m(5), spread_m(6), spread_m(7), spread_m(8)};
+      owners_[count++] = static_cast<std::int64_t>(number);
     }
   }
 
+  // The places under kWidth are no fault's. Their rows may be added to, and are never read.
   [[nodiscard]] std::size_t place_of(std::size_t number) const {
     return (number / kWidth + 1) * rows_ * kWidth + number % kWidth;
   }
@@ -66,15 +72,24 @@ class Latenesses {
 
   [[nodiscard]] std::size_t map_row() const { return rows_ - 1; }
   [[nodiscard]] std::span<const Fault> faults() const { return faults_; }
-  [[nodiscard]] const Sizes& sizes() const { return sizes_; }
+  [[nodiscard]] std::size_t size_count() const { return size_count_; }
+  // The next sizes' follow it.
+  [[nodiscard]] const Quad& size_part(std::size_t size, std::size_t part) const {
+    return sizes_[place_of_size(size) + part * kWidth];
+  }
   // The number of each size's fault. A pack may be loaded from any.
   [[nodiscard]] const std::int64_t* owners() const { return owners_.data(); }
 
  private:
+  static std::size_t place_of_size(std::size_t size) {
+    return size / kWidth * kSizeParts * kWidth + size % kWidth;
+  }
+
   std::size_t rows_ = 0;
   std::vector<Quad> terms_;  // By eight faults, then by row, and then by fault.
   std::vector<Fault> faults_;
-  Sizes sizes_;
+  std::vector<Quad> sizes_;  // Likewise, by part.
+  std::size_t size_count_ = 0;
   std::vector<std::int64_t> owners_;
 };
 

@@ -70,7 +70,7 @@ void add_local(const RegionDoubts::Live& live, const RegionDoubts::Effect& effec
           std::abs(mean_m) + sigma_m > (is_likely(size) ? 0 : RegionDoubts::kNegligibleM)) {
         const float reach_m = is_likely(size) ? kEndless : std::abs(mean_m) + 2 * sigma_m;
         all.push_back({sights | RegionDoubts::Local::key_of(reach_m), mean_m, sigma_m, size.chance,
-                       size.untested, live.fault});
+                       live.fault, size.untested});
       }
     }
   }

@@ -90,22 +90,22 @@ struct RegionDoubts {
     std::uint8_t octants = 0;  // A bit for each from which there may be such a delay.
   };
   // A fault that is not local.
-  struct Listed {
+  struct alignas(kCacheLineBytes / 2) Listed {
     Fault fault;
     std::uint32_t first_size = 0;
     std::uint32_t size_count = 0;
     std::optional<std::uint32_t> weather;  // If it moves the map by more than is negligible.
   };
   // One size of a fault that makes only one station late, which nine in ten do.
-  struct Local {
+  struct alignas(kCacheLineBytes / 2) Local {
     // A bit for each sector, or each kind of signal, that it holds for. Above those is the rank of
     // its mean plus two deviations, or the highest if it is kLikely.
     std::uint32_t key = 0;
     float mean_m = 0;
     float sigma_m = 0;
     float chance = 0;
+    [[no_unique_address]] Fault fault;
     bool untested = false;
-    Fault fault;
 
     [[nodiscard]] static std::uint32_t key_of(std::size_t sector, SignalKind kind);
     [[nodiscard]] static std::uint32_t key_of(float reach_m);
@@ -129,7 +129,7 @@ struct RegionDoubts {
     std::uint32_t first_reach = 0;
     std::uint32_t reach_count = 0;
   };
-  static_assert(sizeof(Record) == kCacheLineBytes);
+  static_assert(sizeof(Record) == kCacheLineBytes && sizeof(Local) == kCacheLineBytes / 2);
 
   std::vector<StationId> stations;  // Rising.
   std::vector<Standing> standings;  // By station.
