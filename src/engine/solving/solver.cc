@@ -107,7 +107,10 @@ class Search {
       if (off > options_.worst_misfit) {
         return NoFix::kInconsistent;
       }
-      return accept(off > 1 ? best_.chi_square / std::max(squares_.spare(), 1) : 1);
+      // If the rest still misfit, those that were left out were only the worst of many that
+      // scatter, and the best of so many choices shows far less than that scatter.
+      const double trimmed = square(std::max(excluded, 1));
+      return accept(off > 1 ? trimmed * best_.chi_square / std::max(squares_.spare(), 1) : 1);
     }
   }
 

@@ -64,6 +64,35 @@ TEST(Solver, TimedHeightIsNotPulledByAWrongAltitude) {
   EXPECT_NEAR(fix.timed_height.value().value_m, 6000, 2);
 }
 
+TEST(Solver, TheEllipseHoldsWhenMoreStationsScatterThanCanBeLeftOut) {
+  std::vector<Geodetic> stations = kRing;
+  stations.insert(stations.end(),
+                  {place(70, -10, 60), place(-70, -5, 80), place(25, 70, 30), place(-45, 55, 10)});
+  const Geodetic aircraft = place(12, 20, 9000);
+  std::mt19937_64 random(1);
+  int fixes = 0;
+  int inside = 0;
+  for (int draw = 0; draw < 2000; ++draw) {
+    std::vector<Timing> group = hear(aircraft, stations);
+    add_noise(group, random);
+    for (Timing& timing : std::span(group).first(9)) {
+      timing.time_ns += static_cast<double>(random() % 1001) - 500;
+    }
+    const auto result = solve(group, {.height = Height{9000, 40},
+                                      .prior = Prior{to_ecef(aircraft)},
+                                      .worst_sigma_m = 400,
+                                      .worst_misfit = 20});
+    if (const Fix* fix = std::get_if<Fix>(&result)) {
+      const Eigen::Vector2d off_m =
+          (east_north_up(to_ecef(aircraft)) * (fix->position_ecef_m - to_ecef(aircraft))).head<2>();
+      ++fixes;
+      inside += off_m.dot(fix->covariance_m2.inverse() * off_m) < 5.99 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(fixes, 1000);
+  EXPECT_GT(inside, 0.85 * fixes);
+}
+
 TEST(Solver, ErrorEllipseHoldsTheTruthAsOftenAsItClaims) {
   std::mt19937_64 random(1);
   std::uniform_real_distribution<double> across(-70, 70);
