@@ -36,6 +36,12 @@ void AltitudeCheck::loosen(double by_m) {
   unseen_m_ = static_cast<float>(maths::hypot(unseen_m_, by_m / 2));
 }
 
+void AltitudeCheck::allow_for_corrections(WallTime time) {
+  constexpr double kCorrectedAfterS = 5;  // From fit to fit, while sites are being corrected.
+  noise_variance_ += static_cast<float>(
+      lasting_variance_ * std::min(std::abs(to_seconds(time - time_)) / kCorrectedAfterS, 1.0));
+}
+
 void AltitudeCheck::measure(WallTime time, Height above, double lasting_share,
                             double regional_sigma_m) {
   const double variance = square(above.sigma_m);

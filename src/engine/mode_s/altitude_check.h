@@ -23,6 +23,10 @@ class AltitudeCheck {
   // The claim has moved by this, and the aircraft may not have.
   void loosen(double by_m);
 
+  // Call before measure() while the claim is in doubt. An error of the sites may be why, and that
+  // lasts only until they are corrected, however many fixes have repeated it.
+  void allow_for_corrections(WallTime time);
+
   // All that the timing has said is against the claim, and the next fix will tell if that was an
   // echo.
   [[nodiscard]] bool has_only_an_outlier() const { return time_.ns == 0 && outlier_side_ != 0; }

@@ -348,6 +348,9 @@ void ModeSHeights::on_fix(WallTime time, const Fix& fix, std::optional<Height> a
     // A site in doubt may have been corrected to suit the false altitude, so it cannot acquit it.
     const double site_m2 = doubt_m_ != 0 && fix.risk ? fix.risk->timed_height_m2 : 0;
     const double own_m2 = maths::square(timed->sigma_m) + maths::square(altitude->sigma_m);
+    if (doubt_m_ != 0) {
+      check_.allow_for_corrections(time);
+    }
     check_.measure(time, {above_m, std::sqrt(own_m2 + site_m2)},
                    (fix.lasting_share * own_m2 + site_m2) / (own_m2 + site_m2),
                    regional_offset.sigma_m);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <ranges>
 
+#include "engine/mode_s/mode_s_heights.h"
 #include "engine/mode_s/test_flights.h"
 
 namespace wam::engine::test_flights {
@@ -19,6 +20,38 @@ Frame coarse_altitude_reply(Address address, double altitude_ft) {
     return by_feet;
   }();
   return short_frame(4, fields.at(100 * std::lround(altitude_ft / 100)), address);
+}
+
+// How many seconds pass without its altitude, after five in which the sites put it 1,500 m higher.
+int seconds_in_doubt(double later_above_m) {
+  ModeSHeights heights;
+  WallTime time = kStart;
+  const auto fix_at = [&](Duration after, double above_m, double sigma_m) {
+    heights.hear(altitude_reply(1, 3000), time = time + after);
+    const Height timed{3000 + above_m, sigma_m};
+    heights.on_fix(time,
+                   {.position_ecef_m = Ecef::Zero(),
+                    .covariance_m2 = Eigen::Matrix2d::Zero(),
+                    .height = timed,
+                    .timed_height = timed,
+                    .spare = 5,
+                    .risk = Risk{Eigen::Matrix2d::Zero(), 300 * 300}},
+                   std::nullopt, {0, 30});
+  };
+  for (int fix = 0; fix < 25; ++fix) {
+    fix_at(200ms, 1500, 200);
+  }
+  int seconds = 0;
+  for (; heights.disbelieves() && seconds < 200; ++seconds) {
+    fix_at(1s, later_above_m, 450);
+  }
+  return seconds;
+}
+
+TEST(ModeSHeights, AnAltitudeThatUncorrectedSitesAccusedIsSoonBelievedAgain) {
+  EXPECT_GT(seconds_in_doubt(0), 2);
+  EXPECT_LT(seconds_in_doubt(0), 30);
+  EXPECT_EQ(seconds_in_doubt(1500), 200);
 }
 
 TEST(ModeSHeights, ASteepDescentIsNotCarriedThroughAPullOut) {
