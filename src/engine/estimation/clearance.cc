@@ -22,6 +22,8 @@ constexpr int kFewestSpare = 2;
 constexpr double kMostCoarserHeight = 1.5;
 // The next fix may well do better, and should not take that on.
 constexpr double kDoubtfulHeightM = 140;
+// But with its share of lasting errors, no fix that is coarser than this can bear a height out.
+constexpr double kUsefulHeightM = 150;
 
 bool is_on_course(const TrackFilter& track, WallTime sent, const Fix& fix) {
   const Eigen::Vector3d& place = fix.position_ecef_m;
@@ -42,8 +44,7 @@ void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
   if (!fix.risk || !fix.risk->was_weighed) {
     return;
   }
-  if (fix.doubt() || fix.risk->timed_height_m2 > square(kDoubtfulHeightM) ||
-      !is_on_course(track, track.time(), fix) ||
+  if (fix.doubt() || !is_on_course(track, track.time(), fix) ||
       !(track.estimate().covariance_m2.trace() < square(kSharpM))) {
     *this = {};
     return;
@@ -62,7 +63,9 @@ std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent,
   const bool is_quiet = fix.spare >= kFewestSpare && fix.left_out == 0 && !fix.rival &&
                         fix.chi_square < chi_square_limit(fix.spare);
   const double timed_sigma_m = fix.timed_height.value_or(Height{}).sigma_m;
-  if (sent >= until_ || !is_quiet || fix.height_is_own ||
+  const bool may_do_better = timed_height_m2_ > square(kDoubtfulHeightM) && fix.timed_height &&
+                             timed_sigma_m < kUsefulHeightM;
+  if (sent >= until_ || may_do_better || !is_quiet || fix.height_is_own ||
       timed_sigma_m > kMostCoarserHeight * timed_sigma_m_ || !is_on_course(track, sent, fix)) {
     return std::nullopt;
   }

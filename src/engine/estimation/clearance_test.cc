@@ -70,6 +70,18 @@ TEST_F(Cleared, FixesThatWereNotWeighedVouchForNoOthers) {
   EXPECT_EQ(vouched, 5);
 }
 
+TEST_F(Cleared, ADoubtOfTheHeightIsTakenOnOnlyByAFixThatCouldNotLiftIt) {
+  Fix fix = fix_at(0);
+  fix.timed_height = Height{3000, 200};
+  fix.risk.value().timed_height_m2 = 300 * 300;
+  follow(fix);
+  EXPECT_EQ(next(fix).value().timed_height_m2, 300 * 300);
+  fix.timed_height = Height{3000, 100};
+  EXPECT_FALSE(next(fix));
+  fix.timed_height.reset();
+  EXPECT_TRUE(next(fix));
+}
+
 TEST_F(Cleared, AFixInDoubtOrAVagueTrackEndsIt) {
   Fix fix = fix_at(0);
   fix.risk.value().of_place = Doubt{{}, 150};

@@ -183,6 +183,11 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   LinearFix linear(fix, timings, mode_ac, exposure.map_m2);
   linear.suspicion = suspicion_by_plots(exposure.threats);
   linear.is_wary = linear.is_wary || exposure.is_contested;
+  // Most faults could spoil only the timed height, and nothing asks after one that the fix lacks.
+  if (!fix.timed_height && !fix.height_is_own) {
+    linear.gain.col(2).setZero();
+    linear.timed_gain.setZero();
+  }
   Matrix4d lasting_m2 = Matrix4d::Zero();  // Its rows are those of a story's mean.
   lasting_m2.topLeftCorner<3, 3>() = exposure.lasting_m2(linear.gain);
   lasting_m2(3, 3) = exposure.map_m2;
