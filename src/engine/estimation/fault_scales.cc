@@ -365,7 +365,7 @@ class FaultSums {
   }
 }
 
-[[gnu::flatten]] void weigh_measurements(std::span<const Measurement> all, Stories& stories) {
+[[gnu::flatten]] void weigh_measurements(std::span<const GlitchTest> all, Stories& stories) {
   enum Field : std::uint8_t { kPull, kVisible, kEvidence, kOfHeights, kGain };
   thread_local SideBySide<double, kGain + 3> memory;
   auto& records = memory;
@@ -420,7 +420,7 @@ void weigh_faults(std::span<const FeltFaults::Local> all, const LinearFix& fix, 
   WAM_WIDEST(weigh_local)(all, fix, harmless_m, stories);
 }
 
-void weigh_glitches(std::span<const Measurement> all, Stories& stories) {
+void weigh_glitches(std::span<const GlitchTest> all, Stories& stories) {
   WAM_WIDEST(weigh_measurements)(all, stories);
 }
 

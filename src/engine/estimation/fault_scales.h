@@ -16,13 +16,13 @@ void weigh_faults(std::span<const FeltFaults::Local> all, const LinearFix& fix, 
                   Stories& stories);
 
 // One measurement, which may have an echo or a fault that has only just begun.
-struct Measurement {
+struct GlitchTest {
   Fault fault;
   double pull;
   double visible;   // The information that the residuals hold about its error.
   double evidence;  // For the residuals with no glitch at all, against the solver's own account.
   Eigen::Vector3d gain;
 };
-void weigh_glitches(std::span<const Measurement> all, Stories& stories);
+void weigh_glitches(std::span<const GlitchTest> all, Stories& stories);
 
 }  // namespace wam::engine

@@ -67,7 +67,7 @@ double suspicion_by_plots(std::span<const Threat> threats) {
 
 void add_glitches(const Fix& fix, const LinearFix& linear, std::span<const StationId> stations,
                   bool mode_ac, Stories& stories) {
-  boost::container::static_vector<Measurement, 2 * kMostArrivals + 1> all;
+  boost::container::static_vector<GlitchTest, 2 * kMostArrivals + 1> all;
   const auto add = [&](const Residuals& residuals, double if_late, double if_early) {
     for (int row = 0; row < std::ssize(stations); ++row) {
       if (linear.used.weight[row] > 0) {
