@@ -8,9 +8,9 @@
 #include "engine/mode_ac/grouping/flight.h"
 #include "geo/geodesy.h"
 
-#define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128)
 #define HWY_TARGET_INCLUDE "engine/mode_ac/grouping/scans.cc"
-#include <hwy/foreach_target.h>
+#include "engine/each_target.h"
+
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
@@ -254,7 +254,7 @@ HWY_EXPORT(near);
 HWY_EXPORT(greatest);
 
 void take_earliest(WaitingColumns& all, Ages ages, WaitingColumns& early, SortKey* keys) {
-  HWY_DYNAMIC_DISPATCH(earliest)(all, ages, early, keys);
+  WAM_WIDEST(earliest)(all, ages, early, keys);
 }
 
 void Columns::make_room(std::size_t rows) {
@@ -272,17 +272,17 @@ void Columns::close(std::size_t rows) {
 
 Scanned list_fitting(const Columns& columns, std::uint32_t first, const Sending& sending,
                      std::uint32_t* found) {
-  return HWY_DYNAMIC_DISPATCH(fitting)(columns, first, sending, found);
+  return WAM_WIDEST(fitting)(columns, first, sending, found);
 }
 
 Scanned list_company(const Columns& columns, std::uint32_t first, std::uint32_t seed,
                      std::uint32_t* found) {
-  return HWY_DYNAMIC_DISPATCH(company)(columns, first, seed, found);
+  return WAM_WIDEST(company)(columns, first, seed, found);
 }
 
 Opening next_opening(const Columns& columns, std::uint32_t first, std::uint32_t end,
                      std::uint32_t others) {
-  return HWY_DYNAMIC_DISPATCH(opening)(columns, first, end, others);
+  return WAM_WIDEST(opening)(columns, first, end, others);
 }
 
 Cell cell_of(float x_m, float y_m, float z_m) {
@@ -295,14 +295,13 @@ Cell cell_of(float x_m, float y_m, float z_m) {
 }
 
 std::size_t list_near(std::span<const Cell> cells, Cell cell, std::uint32_t* found) {
-  return HWY_DYNAMIC_DISPATCH(near)(cells.data(), static_cast<std::uint32_t>(cells.size()), cell,
-                                    found);
+  return WAM_WIDEST(near)(cells.data(), static_cast<std::uint32_t>(cells.size()), cell, found);
 }
 
 std::size_t keep_greatest(std::span<const std::int32_t> keys, std::size_t count,
                           std::uint32_t* places) {
-  return HWY_DYNAMIC_DISPATCH(greatest)(keys.data(), static_cast<std::uint32_t>(keys.size()),
-                                        static_cast<std::int32_t>(count), places);
+  return WAM_WIDEST(greatest)(keys.data(), static_cast<std::uint32_t>(keys.size()),
+                              static_cast<std::int32_t>(count), places);
 }
 
 }  // namespace wam::engine
