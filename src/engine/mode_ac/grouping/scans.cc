@@ -177,7 +177,7 @@ Opening opening(const Columns& columns, std::uint32_t first, std::uint32_t end,
                 std::uint32_t others) {
   // A reply's first arrivals are sought among so many receptions, and at stations so near the
   // first. Among more, or farther away, some would be another aircraft's.
-  constexpr std::uint32_t kSoughtAmong = 32;
+  constexpr std::uint32_t kSoughtAmong = 64;
   constexpr float kFarthestM = 200'000;
   static_assert(kSoughtAmong + hn::MaxLanes(kFloats) <= kScanOverrun);
 
@@ -195,11 +195,13 @@ Opening opening(const Columns& columns, std::uint32_t first, std::uint32_t end,
       Opening found{place + static_cast<std::uint32_t>(std::countr_zero(seeds))};
       const View view(columns, found.seed);
       for (std::uint32_t next = 0; next < kSoughtAmong; next += width()) {
+        if (next == kSoughtAmong / 2 && hwy::PopCount(found.others) >= 2 * others) {
+          break;
+        }
         const Floats baseline_m2 = view.range_m2(found.seed + 1 + next);
-        found.others |=
-            bits_of(hn::And(hn::Lt(square(view.later_m(found.seed + 1 + next)), baseline_m2),
-                            hn::Lt(baseline_m2, all(kFarthestM * kFarthestM))))
-            << next;
+        const auto can_be = hn::And(hn::Lt(square(view.later_m(found.seed + 1 + next)), baseline_m2),
+                                    hn::Lt(baseline_m2, all(kFarthestM * kFarthestM)));
+        found.others |= std::uint64_t{bits_of(can_be)} << next;
       }
       if (hwy::PopCount(found.others) >= others) {
         return found;

@@ -13,7 +13,7 @@
 namespace wam::engine {
 
 // A scan may read so many rows past the last, and write so many past its answer.
-constexpr std::size_t kScanOverrun = 48;
+constexpr std::size_t kScanOverrun = 80;
 
 // From the top: a code, 32 bits of time, and a row.
 using SortKey = std::uint64_t;
@@ -79,7 +79,7 @@ struct Sending {
 // The next free reception that is closely followed by `others` or more that can be of its reply.
 struct Opening {
   std::uint32_t seed = 0;    // `end` if there is none.
-  std::uint32_t others = 0;  // Bit 0 is for the place after it.
+  std::uint64_t others = 0;  // Bit 0 is for the place after it.
 };
 [[nodiscard]] Opening next_opening(const Columns& columns, std::uint32_t first, std::uint32_t end,
                                    std::uint32_t others);

@@ -178,7 +178,7 @@ class Sieve {
     };
     const Eigen::Vector3f origin = station_of(opening.seed);
     const std::uint32_t origin_ns = columns_.at_ns[opening.seed];
-    for (std::uint32_t left = opening.others; left != 0 && !first.is_full(); left &= left - 1) {
+    for (std::uint64_t left = opening.others; left != 0 && !first.is_full(); left &= left - 1) {
       const std::uint32_t place = opening.seed + 1 + std::countr_zero(left);
       first.offer(station_of(place) - origin,
                   static_cast<float>(columns_.ns_after(origin_ns, place)) *
