@@ -6,22 +6,19 @@
 #pragma once
 
 #include <array>
-#include <span>
+#include <optional>
 
 #include "engine/mode_ac/grouping/burst.h"
+#include "engine/solving/quad.h"
 
 namespace wam::engine {
 
 class FirstArrivals {
  public:
-  static constexpr std::size_t kOthers = 8;
+  static constexpr std::size_t kOthers = 2 * kQuadWidth;
 
   // Times are counted from `seed`. Its site must outlive this.
-  void start(const Site& seed) {
-    seed_ = &seed;
-    count_ = 0;
-    last_m_.setZero();
-  }
+  FirstArrivals(const Site& seed, Air air) : seed_(seed), air_(air) {}
 
   // By rising time, and from the seed's station. One that stands beside the last adds nothing.
   void offer(const Eigen::Vector3f& offset_m, float later_m) {
@@ -38,27 +35,21 @@ class FirstArrivals {
   // Offer until it is, and only then ask for more.
   [[nodiscard]] bool is_full() const { return count_ == kOthers; }
 
-  // Several are placed side by side, for little more than the cost of one.
-  static void place_all(std::span<FirstArrivals> all, Air air);
-  // Null unless all fit one place.
-  [[nodiscard]] const Guess* guess() const { return is_placed_ ? &guess_ : nullptr; }
-
-  [[nodiscard]] bool fit(const Guess& guess, Air air) const;
+  // Empty unless all fit one place.
+  [[nodiscard]] std::optional<Guess> place() const;
+  [[nodiscard]] bool fit(const Guess& guess) const;
 
  private:
   using Row = std::array<float, kOthers>;
 
-  static void place(std::span<FirstArrivals> some, Air air);
-
-  const Site* seed_ = nullptr;
+  const Site& seed_;
+  Air air_;
   std::size_t count_ = 0;
   Eigen::Vector3f last_m_ = Eigen::Vector3f::Zero();
   Row x_m_{};
   Row y_m_{};
   Row z_m_{};
   Row later_m_{};
-  bool is_placed_ = false;
-  Guess guess_;
 };
 
 }  // namespace wam::engine

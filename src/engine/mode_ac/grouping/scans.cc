@@ -5,7 +5,6 @@
 #include <array>
 #include <bit>
 
-#include "engine/mode_ac/grouping/flight.h"
 #include "geo/geodesy.h"
 
 #define HWY_TARGET_INCLUDE "engine/mode_ac/grouping/scans.cc"
@@ -18,7 +17,7 @@ namespace wam::engine::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-constexpr hn::CappedTag<float, 16> kFloats;
+constexpr hn::CappedTag<float, kWidestScan> kFloats;
 constexpr hn::RebindToSigned<decltype(kFloats)> kWholes;
 constexpr hn::RebindToUnsigned<decltype(kFloats)> kPlaces;
 using Floats = hn::Vec<decltype(kFloats)>;
@@ -199,8 +198,9 @@ Opening opening(const Columns& columns, std::uint32_t first, std::uint32_t end,
           break;
         }
         const Floats baseline_m2 = view.range_m2(found.seed + 1 + next);
-        const auto can_be = hn::And(hn::Lt(square(view.later_m(found.seed + 1 + next)), baseline_m2),
-                                    hn::Lt(baseline_m2, all(kFarthestM * kFarthestM)));
+        const auto can_be =
+            hn::And(hn::Lt(square(view.later_m(found.seed + 1 + next)), baseline_m2),
+                    hn::Lt(baseline_m2, all(kFarthestM * kFarthestM)));
         found.others |= std::uint64_t{bits_of(can_be)} << next;
       }
       if (hwy::PopCount(found.others) >= others) {
@@ -264,12 +264,6 @@ void Columns::make_room(std::size_t rows) {
     const auto grow = [room](auto&... lists) { (lists.resize(room), ...); };
     grow(at_ns, x_m, y_m, z_m);
   }
-}
-
-void Columns::close(std::size_t rows) {
-  const std::uint32_t never_ns = at_ns[rows - 1] + 4 * kLongestFlight.count();
-  std::fill_n(&at_ns[rows], kScanOverrun, never_ns);
-  std::fill_n(&x_m[rows], kScanOverrun, kOutInSpaceM);
 }
 
 Scanned list_fitting(const Columns& columns, std::uint32_t first, const Sending& sending,

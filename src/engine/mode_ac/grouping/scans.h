@@ -2,18 +2,21 @@
 // that this processor has. Each answer rests on one row alone, so the width changes none.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "engine/calibration/station_rows.h"
+#include "engine/mode_ac/grouping/flight.h"
 #include "engine/mode_ac/grouping/waiting.h"
 
 namespace wam::engine {
 
 // A scan may read so many rows past the last, and write so many past its answer.
-constexpr std::size_t kScanOverrun = 80;
+constexpr std::size_t kWidestScan = 16;
+constexpr std::size_t kScanOverrun = 5 * kWidestScan;
 
 // From the top: a code, 32 bits of time, and a row.
 using SortKey = std::uint64_t;
@@ -44,7 +47,11 @@ struct Columns {
     y_m[place] = station.y_m;
     z_m[place] = station.z_m;
   }
-  void close(std::size_t rows);  // Call once they are all set.
+  // Call once they are all set. Only next_opening() needs the whole overrun.
+  void close(std::size_t rows, std::size_t overrun = kWidestScan) {
+    std::fill_n(&at_ns[rows], overrun, at_ns[rows - 1] + 4 * kLongestFlight.count());
+    std::fill_n(&x_m[rows], overrun, kOutInSpaceM);
+  }
 
   void take(std::size_t place) { x_m[place] = kOutInSpaceM; }
   [[nodiscard]] bool is_free(std::size_t place) const { return x_m[place] != kOutInSpaceM; }

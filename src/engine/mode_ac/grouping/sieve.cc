@@ -14,16 +14,7 @@ constexpr std::size_t kScannedForOne = 64;
 
 static_assert(kWellHeard == 1 + FirstArrivals::kOthers);
 
-// Of a run that may hold more well-heard replies.
-struct Cursor {
-  std::uint32_t seed = 0;
-  std::uint32_t end = 0;
-};
-
 struct Memory {
-  std::vector<std::uint32_t> starts;
-  std::vector<Cursor> cursors;
-  std::vector<FirstArrivals> firsts;
   Columns columns;
   std::vector<std::uint32_t> found;
   std::vector<Waiting> around;
@@ -37,29 +28,15 @@ class Sieve {
         Memory& memory)
       : ripe_(ripe), context_(context), state_(state), grouper_(grouper), memory_(memory) {}
 
-  // The runs take turns, a reply each. So their replies are placed side by side, and their sources
-  // come from memory together.
   void sift() {
     const auto size = static_cast<std::uint32_t>(ripe_.size());
-    for (std::span<Cursor> cursors = fill(); !cursors.empty() && state_.budget > 0;) {
-      FirstArrivals* const firsts = memory_.firsts.data();
-      std::size_t count = 0;
-      for (const Cursor cursor : cursors) {
-        cursors[count] = cursor;
-        count += static_cast<std::size_t>(advance(cursors[count], firsts[count]));
+    fill();
+    for (std::uint32_t seed = 0; state_.budget > 0;) {
+      const Opening opening = next_opening(columns_, seed, size, FirstArrivals::kOthers);
+      if (opening.seed == size) {
+        break;
       }
-      cursors = cursors.first(count);
-      FirstArrivals::place_all({firsts, count}, context_.air());
-      for (std::size_t run = 0; run < count && count > 1; ++run) {
-        if (const Guess* guess = firsts[run].guess()) {
-          state_.sources.open(ripe_.code(cursors[run].seed));
-          state_.sources.prefetch_near(guess->position);
-        }
-      }
-      for (std::size_t run = 0; run < count; ++run) {
-        cursors[run].seed +=
-            firsts[run].guess() != nullptr ? sift_from(cursors[run].seed, firsts[run]) : 1;
-      }
+      seed = opening.seed + (ripe_.is_due(opening.seed) ? sift_from(opening) : 1);
     }
     std::uint64_t* const keys = ripe_.keys.data();
     const float* const x_m = columns_.x_m.data();
@@ -80,72 +57,44 @@ class Sieve {
   };
 
   // All codes follow each other, with every long gap cut short.
-  std::span<Cursor> fill() {
+  void fill() {
     const Ripe ripe = ripe_;
-    const auto size = static_cast<std::uint32_t>(ripe.size());
-    columns_.make_room(size);
-    if (const std::size_t room = columns_.at_ns.size(); memory_.found.size() < room) {
-      memory_.found.resize(room);
-      memory_.starts.resize(room);
-      memory_.cursors.resize(room / kWellHeard);
-      memory_.firsts.resize(room / kWellHeard);
-    }
+    columns_.make_room(ripe.size());
+    memory_.found.resize(columns_.at_ns.size());
     const PlaceRow* const stations = context_.clocks().place_rows().data();
-    std::uint32_t* const starts = memory_.starts.data();
-    std::size_t runs = 1;
     std::uint32_t at_ns = 0;
     columns_.set(0, at_ns, stations[ripe.station(0)]);
-    for (std::uint32_t place = 1; place < size; ++place) {
-      const std::uint64_t gap_ns = ripe.ns_between(place - 1, place);
-      at_ns += std::min<std::uint64_t>(gap_ns, 2 * kLongestFlight.count());
+    for (std::size_t place = 1; place < ripe.size(); ++place) {
+      at_ns +=
+          std::min<std::uint64_t>(ripe.ns_between(place - 1, place), 2 * kLongestFlight.count());
       columns_.set(place, at_ns, stations[ripe.station(place)]);
-      starts[runs] = place;
-      runs += static_cast<std::size_t>(gap_ns >= kLongestFlight.count());
     }
-    starts[runs] = size;
-    columns_.close(size);
-    Cursor* const cursors = memory_.cursors.data();
-    std::size_t count = 0;
-    for (std::size_t run = 0; run < runs; ++run) {
-      cursors[count].seed = starts[run];
-      cursors[count].end = starts[run + 1] - FirstArrivals::kOthers;
-      count += static_cast<std::size_t>(starts[run + 1] - starts[run] >= kWellHeard);
-    }
-    return {cursors, count};
-  }
-
-  // To the next seed with a full set of first arrivals. False if there is none that is due.
-  bool advance(Cursor& cursor, FirstArrivals& first) const {
-    for (;; ++cursor.seed) {
-      const Opening opening =
-          next_opening(columns_, cursor.seed, cursor.end, FirstArrivals::kOthers);
-      if (opening.seed == cursor.end || !ripe_.is_due(opening.seed)) {
-        return false;
-      }
-      cursor.seed = opening.seed;
-      const Site& site = context_.sites()[ripe_.station(opening.seed)];
-      prefetch_line(&site);
-      first.start(site);
-      if (choose(opening, first)) {
-        return true;
-      }
-    }
+    columns_.close(ripe.size(), kScanOverrun);
   }
 
   // Returns how far on the next seed that is worth trying may be.
-  std::uint32_t sift_from(std::uint32_t seed, const FirstArrivals& first) {
+  std::uint32_t sift_from(Opening opening) {
+    const std::uint32_t seed = opening.seed;
     const StationIndex station = ripe_.station(seed);
     const Heard heard{0, &context_.sites()[station], nullptr, station, ripe_.time(seed)};
-    Guess guess = *first.guess();
-    state_.sources.open(ripe_.code(seed));
-    Source* source = state_.sources.nearest(heard.time, guess.position, kGuessHeightSigmaM);
-    if (source != nullptr) {
-      const Guess own = source->guess(heard, context_.air());
-      if (own.tolerance_m <= Source::kWidestToleranceM && first.fit(own, context_.air())) {
-        guess = own;
-      } else {
-        source = nullptr;
+    prefetch_line(heard.site);
+    FirstArrivals first(*heard.site, context_.air());
+    if (!choose(opening, first)) {
+      return 1;
+    }
+    if (const Code code = ripe_.code(seed); std::exchange(code_, code) != code) {
+      state_.sources.open(code);
+      lately_.fill({});
+    }
+    Guess guess;
+    Source* source = same_again(heard, first, guess);
+    if (source == nullptr) {
+      const std::optional<Guess> placed = first.place();
+      if (!placed) {
+        return 1;
       }
+      source = nearest_that_fits(heard, first, guess = *placed);
+      lately_[station % lately_.size()] = {station, source};
     }
     const bool is_served = source != nullptr && heard.time < source->served_until();
     const std::size_t exact =
@@ -167,8 +116,38 @@ class Sieve {
       state_.count_hearers(fitting);
       return 1;
     }
+    if (source == nullptr) {
+      lately_.fill({});  // A new source may move the others.
+    }
     // From its later receptions the same reply would fail in the same way.
     return plot(seed, found, guess, source) ? 1 : static_cast<std::uint32_t>(fitting);
+  }
+
+  // A beam draws several replies from an aircraft as it passes, and one station hears each first.
+  Source* same_again(const Heard& heard, const FirstArrivals& first, Guess& guess) const {
+    const auto [station, source] = lately_[heard.station % lately_.size()];
+    if (source == nullptr || station != heard.station || heard.time >= source->served_until()) {
+      return nullptr;
+    }
+    guess = source->guess(heard, context_.air());
+    const double closely_m = std::min(guess.tolerance_m, 2 * kResidualWindowM);
+    const bool fits = guess.tolerance_m <= Source::kWidestToleranceM &&
+                      first.fit({guess.position, guess.height_m, guess.sent_m, closely_m});
+    return fits ? source : nullptr;
+  }
+
+  // If there is one, `guess` becomes its own.
+  Source* nearest_that_fits(const Heard& heard, const FirstArrivals& first, Guess& guess) {
+    Source* const source = state_.sources.nearest(heard.time, guess.position, kGuessHeightSigmaM);
+    if (source == nullptr) {
+      return nullptr;
+    }
+    const Guess own = source->guess(heard, context_.air());
+    if (own.tolerance_m > Source::kWidestToleranceM || !first.fit(own)) {
+      return nullptr;
+    }
+    guess = own;
+    return source;
   }
 
   // False if too few of them stand apart.
@@ -231,6 +210,8 @@ class Sieve {
   BurstGrouper& grouper_;
   Memory& memory_;
   Columns& columns_ = memory_.columns;
+  Code code_ = kCodeCount;
+  std::array<std::pair<StationIndex, Source*>, 16> lately_{};  // Of that code, by first station.
 };
 
 // Those with `fewest` receptions within a reply's flight, as far as a sample shows.

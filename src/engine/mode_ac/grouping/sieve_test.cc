@@ -50,14 +50,12 @@ std::optional<Guess> placed(const Ecef& sender, double late_m = 0) {
   };
   std::vector<Site> heard(sites.all().begin(), sites.all().end());
   std::ranges::sort(heard, {}, way_m);
-  FirstArrivals first;
-  first.start(heard[0]);
+  FirstArrivals first(heard[0], {});
   for (std::size_t i = 1; !first.is_full(); ++i) {
     first.offer((heard[i].position_ecef_m - heard[0].position_ecef_m).cast<float>(),
                 static_cast<float>(way_m(heard[i]) - way_m(heard[0]) - late_m));
   }
-  FirstArrivals::place_all({&first, 1}, {});
-  return first.guess() != nullptr ? std::optional(*first.guess()) : std::nullopt;
+  return first.place();
 }
 
 TEST(FirstArrivals, PlaceAReplyAtAnyHeightUnlessOneIsOfAnother) {

@@ -87,31 +87,27 @@ std::span<Source* const> SourceTable::heard_by(const Burst& burst) {
   return {chosen, count};
 }
 
-std::span<const std::uint32_t> SourceTable::rows_near(const Ecef& position) const {
-  if (!has_open_shelf()) {
-    return {};
-  }
-  const Shelf& shelf = shelves_[open_];
-  thread_local std::vector<std::uint32_t> room;
-  room.resize(std::max(room.size(), shelf.cells.size()));
-  const std::span rows(room.data(), list_near({shelf.cells.data(), shelf.keys.size()},
-                                              cell_at(position.cast<float>()), room.data()));
-  for (const std::uint32_t row : rows) {
-    prefetch_value(shelf.sources[row]);
-  }
-  return rows;
-}
-
 Source* SourceTable::nearest(NetworkTime time, const Ecef& position, double height_sigma_m) {
   // No source flies further, or is further misplaced, while it lasts.
   constexpr float kFarM = 10'000;
   static_assert(kFarM < kNearCellM);
 
+  if (!has_open_shelf()) {
+    return nullptr;
+  }
+  Shelf& shelf = shelves_[open_];
   const Eigen::Vector3f rough = position.cast<float>();
+  thread_local std::vector<std::uint32_t> room;
+  room.resize(std::max(room.size(), shelf.cells.size()));
+  const std::span rows(
+      room.data(), list_near({shelf.cells.data(), shelf.keys.size()}, cell_at(rough), room.data()));
+  for (const std::uint32_t row : rows) {
+    prefetch_value(shelf.sources[row]);
+  }
   Source* best = nullptr;
   double least = 1;
-  for (const std::uint32_t row : rows_near(position)) {
-    Source& source = shelves_[open_].sources[row];
+  for (const std::uint32_t row : rows) {
+    Source& source = shelf.sources[row];
     const double apart = (source.position_at(time) - position).squaredNorm() /
                          maths::square(source.tolerance_m(time) + height_sigma_m);
     if (apart < least && (source.last_position_m() - rough).squaredNorm() < kFarM * kFarM) {

@@ -40,8 +40,6 @@ class SourceTable {
   // And what nearest() or heard_by() will, for each of these rising codes.
   void prefetch_for_nearest(std::span<const Code> codes) const;
   void prefetch_for_bursts(std::span<const Code> codes) const;
-  // And the sources that nearest() will look at.
-  void prefetch_near(const Ecef& position) const { static_cast<void>(rows_near(position)); }
 
   void expire(NetworkTime now);
 
@@ -61,8 +59,6 @@ class SourceTable {
   };
 
   void prefetch_shelves(std::span<const Code> codes, const auto& each) const;
-  // Of the open code. It starts to fetch them. Valid until the next call on this thread.
-  [[nodiscard]] std::span<const std::uint32_t> rows_near(const Ecef& position) const;
   void index(Shelf& shelf, std::size_t row) const;  // It may be one past the last so far.
   void index_all(Shelf& shelf) const;
   [[nodiscard]] bool has_open_shelf() const {

@@ -151,13 +151,24 @@ class Remains {
     tags[size] = waiting.tag;
     stamps[size++] = waiting.stamp;
   };
-  for (const ModeAcReception& reception : receptions) {
-    const ClockRow& row = rows[reception.station & (rows.size() - 1)];
-    if (row.covers(reception.station, reception.arrival)) [[likely]] {
-      add(reception, {row.to_network(reception.arrival), reception.arrival - Duration{row.late_ns},
-                      row.station});
-    } else if (const auto own = calibrated_in_full(reception, clocks, refusals)) {
-      add(reception, *own);
+  // Meanwhile those that wait come from memory, of which there are about twice as many.
+  constexpr std::size_t kInALine = kCacheLineBytes / sizeof(std::uint32_t);
+  const std::size_t expected = size + receptions.size();
+  for (std::size_t first = 0, fetched = 0; first < receptions.size(); first += kInALine) {
+    for (int line = 0; line < 4 && fetched < expected; ++line, fetched += kInALine) {
+      prefetch_line(at_ns + fetched);
+      prefetch_line(tags + fetched);
+      prefetch_line(stamps + fetched);
+    }
+    for (const ModeAcReception& reception :
+         receptions.subspan(first, std::min(kInALine, receptions.size() - first))) {
+      const ClockRow& row = rows[reception.station & (rows.size() - 1)];
+      if (row.covers(reception.station, reception.arrival)) [[likely]] {
+        add(reception, {row.to_network(reception.arrival),
+                        reception.arrival - Duration{row.late_ns}, row.station});
+      } else if (const auto own = calibrated_in_full(reception, clocks, refusals)) {
+        add(reception, *own);
+      }
     }
   }
   if (too_late > 0) {
@@ -269,10 +280,8 @@ std::span<Waiting> WaitingRoom::with_earlier_leftovers(std::span<Waiting> run) {
 }
 
 void WaitingRoom::prefetch() const {
-  // The processor fetches the rest of a list by itself.
-  constexpr std::size_t kAhead = 32;
   for (const auto* column : {&fresh_.at_ns, &fresh_.tag, &fresh_.stamp}) {
-    engine::prefetch(std::span(*column).first(std::min(fresh_.size, kAhead)));
+    prefetch_line(column->data());
     prefetch_line(column->data() + fresh_.size);
   }
   left_over_.prefetch(looked_through_);
