@@ -82,20 +82,13 @@ class Sieve {
     if (!choose(opening, first)) {
       return 1;
     }
-    if (const Code code = ripe_.code(seed); std::exchange(code_, code) != code) {
-      state_.sources.open(code);
-      lately_.fill({});
+    const std::optional<Guess> placed = first.place();
+    if (!placed) {
+      return 1;
     }
-    Guess guess;
-    Source* source = same_again(heard, first, guess);
-    if (source == nullptr) {
-      const std::optional<Guess> placed = first.place();
-      if (!placed) {
-        return 1;
-      }
-      source = nearest_that_fits(heard, first, guess = *placed);
-      lately_[station % lately_.size()] = {station, source};
-    }
+    Guess guess = *placed;
+    state_.sources.open(ripe_.code(seed));
+    Source* const source = nearest_that_fits(heard, first, guess);
     const bool is_served = source != nullptr && heard.time < source->served_until();
     const std::size_t exact =
         is_served && source->is_just_found(heard.time)
@@ -116,24 +109,8 @@ class Sieve {
       state_.count_hearers(fitting);
       return 1;
     }
-    if (source == nullptr) {
-      lately_.fill({});  // A new source may move the others.
-    }
     // From its later receptions the same reply would fail in the same way.
     return plot(seed, found, guess, source) ? 1 : static_cast<std::uint32_t>(fitting);
-  }
-
-  // A beam draws several replies from an aircraft as it passes, and one station hears each first.
-  Source* same_again(const Heard& heard, const FirstArrivals& first, Guess& guess) const {
-    const auto [station, source] = lately_[heard.station % lately_.size()];
-    if (source == nullptr || station != heard.station || heard.time >= source->served_until()) {
-      return nullptr;
-    }
-    guess = source->guess(heard, context_.air());
-    const double closely_m = std::min(guess.tolerance_m, 2 * kResidualWindowM);
-    const bool fits = guess.tolerance_m <= Source::kWidestToleranceM &&
-                      first.fit({guess.position, guess.height_m, guess.sent_m, closely_m});
-    return fits ? source : nullptr;
   }
 
   // If there is one, `guess` becomes its own.
@@ -210,8 +187,6 @@ class Sieve {
   BurstGrouper& grouper_;
   Memory& memory_;
   Columns& columns_ = memory_.columns;
-  Code code_ = kCodeCount;
-  std::array<std::pair<StationIndex, Source*>, 16> lately_{};  // Of that code, by first station.
 };
 
 // Those with `fewest` receptions within a reply's flight, as far as a sample shows.
