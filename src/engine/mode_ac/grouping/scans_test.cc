@@ -43,7 +43,8 @@ std::vector<List> answers() {
     scanned = list_company(columns, row / 2, row, found.data());
     note(scanned.found, scanned.end);
     const Opening opening = next_opening(columns, row, std::min(row + 21, kRows), 14);
-    all.push_back({opening.seed, opening.others});
+    all.push_back({opening.seed, static_cast<std::uint32_t>(opening.others),
+                   static_cast<std::uint32_t>(opening.others >> 32)});
     note(list_near({cells.data(), row}, cells[row], found.data()));
     std::iota(found.begin(), found.end(), 0);
     note(keep_greatest({keys.data(), row}, 12, found.data()));
