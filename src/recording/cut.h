@@ -84,6 +84,14 @@ struct Electorate {
   bool operator==(const Electorate&) const = default;
 };
 
+// Reports do not wait for this tile. The tick takes its results up to so many ticks before.
+struct LateTile {
+  engine::TileId tile = 0;
+  std::uint8_t behind = 0;
+
+  bool operator==(const LateTile&) const = default;
+};
+
 struct Cut {
   engine::Tick tick;
   std::uint32_t epoch = 0;
@@ -106,6 +114,8 @@ struct Cut {
   Duration seq_lead{};        // Of the seq clock over tick time. See seq_leap.h.
   std::uint64_t leap_to = 0;  // The least `seq` of this tick.
   Duration oldest_report = engine::kOldestReport;  // At the tick's time.
+  serial::Edition<6> edition_6;
+  std::vector<LateTile> late_tiles;
 
   bool operator==(const Cut&) const = default;
 

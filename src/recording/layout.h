@@ -41,7 +41,7 @@ constexpr const char* kLockFile = "lock";
 
 constexpr Format kIntakeFormat{{'W', 'D', 'I'}, 1};
 constexpr Format kPackFormat{{'W', 'D', 'B'}, 2, Versions::kEditions};
-constexpr Format kCutFormat{{'W', 'D', 'C'}, 5, Versions::kEditions};
+constexpr Format kCutFormat{{'W', 'D', 'C'}, 6, Versions::kEditions};
 constexpr Format kReportsFormat{{'W', 'D', 'R'}, 6, Versions::kEditions};
 constexpr Format kCheckpointFormat{{'W', 'D', 'K'}, 4, Versions::kEditions};
 constexpr Format kSettingsFormat{{'W', 'D', 'S'}, 5, Versions::kEditions};

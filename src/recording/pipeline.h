@@ -16,6 +16,7 @@
 #include "engine/routing.h"
 #include "recording/checkpoint.h"
 #include "recording/cut.h"
+#include "recording/late_tiles.h"
 
 namespace wam::recording {
 
@@ -35,6 +36,7 @@ struct TickOrder {
   std::uint64_t least_seq = 0;  // See seq_leap.h.
   Duration fit_overtime{};
   Duration oldest_report = engine::kOldestReport;
+  std::vector<LateTile> late_tiles;
 };
 
 // Valid only during the call that it is passed to.
@@ -75,6 +77,7 @@ class Pipeline {
   engine::Calibrator calibrator_;
   std::vector<engine::Lane> lanes_;
   std::vector<engine::Tile> tiles_;
+  HeldOutputs held_;
   engine::Publisher publisher_;
 };
 

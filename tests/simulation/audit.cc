@@ -186,6 +186,7 @@ void compute_in_one_process(World& world, const std::vector<StoredTick>& history
     order.least_seq = world.witness.allows_leap_at(done) ? least_seq(tick.cut, order.skipped) : 0;
     order.fit_overtime = tick.cut.fit_overtime;
     order.oldest_report = tick.cut.oldest_report;
+    order.late_tiles = tick.cut.late_tiles;
     return order;
   };
   FeedRules rules("one process", 1);

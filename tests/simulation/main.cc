@@ -97,6 +97,7 @@ int run_program(int count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--idle-stations", options.first.idle_stations, "60 make fits that nodes share");
   app.add_flag("--large-states", options.first.large_states, "Checkpoints only name the states");
+  app.add_flag("--crowded", options.first.crowded, "Make the tiles dear, in bursts");
   app.add_flag("--story", options.story, "Print the faults and every node's log");
   app.add_flag("--until-failure", options.until_failure, "Stop at the first seed that fails");
   CLI11_PARSE(app, count, arguments);

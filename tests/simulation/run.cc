@@ -4,6 +4,7 @@
 
 #include "audit.h"
 #include "base/error.h"
+#include "crowding.h"
 #include "faults.h"
 #include "peak_weight.h"
 #include "process.h"
@@ -35,6 +36,9 @@ class Run {
     result_.summary = fmt::format("{} nodes:", world_.machines.size());
     if (plan.faults.empty() && world_.machines.size() > 1) {
       draw_links();
+    }
+    if (plan.crowded) {
+      crowd_the_tiles(world_);
     }
   }
 

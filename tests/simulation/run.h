@@ -22,6 +22,7 @@ struct Plan {
   int rounds = 1;                   // Of faults and recovery.
   int idle_stations = 0;            // Sixty make the fits large enough to share.
   bool large_states = false;        // Checkpoints then only name those of other nodes.
+  bool crowded = false;  // The tiles are dear, in bursts, so that cuts name them as late.
 };
 
 struct Result {

@@ -1,6 +1,7 @@
 // All that one run consists of, apart from its clients.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -51,6 +52,8 @@ struct World {
   std::set<std::uint64_t> lost_branches;                  // Of other histories.
   CostedCores* costed = nullptr;                          // If set, it times the computing.
   bool has_large_states = false;  // Or so the nodes that start take them to be.
+  // If set, the processor time of each step of a tile, beyond that of its job.
+  std::function<Duration(engine::TileId, engine::TickNumber)> work_of_tile;
   bool single_fault = false;
   cluster::ClientId next_client = 1;
   bool disk_lost = false;    // One disk has lost what it had synced. The promises allow no second.

@@ -111,6 +111,9 @@ Ballots::Count Ballots::count(const Need& need) const {
   std::array<const Parcel*, kUnitCount> parcels{};
   // The tiles' results come last, so a look from the end is soon over while any is missing.
   for (std::size_t unit = need.units(); unit-- > 0;) {
+    if (need.excused[unit]) {
+      continue;
+    }
     const Box& box = boxes->second[unit];
     const Vote* vote = box.leading();
     if (vote != nullptr && (box.majority || need.witnesses == 1)) {
@@ -123,6 +126,10 @@ Ballots::Count Ballots::count(const Need& need) const {
   }
   count.taken.reserve(need.units());
   for (std::size_t unit = 0; unit < need.units(); ++unit) {
+    if (need.excused[unit]) {
+      count.taken.emplace_back();
+      continue;
+    }
     const Box& box = boxes->second[unit];
     const Vote& leading = *box.leading();
     Taken& taken = count.taken.emplace_back(Taken{parcels[unit]->sections, leading.digests.state});
@@ -137,13 +144,19 @@ Ballots::Count Ballots::count(const Need& need) const {
   return count;
 }
 
+bool Ballots::is_agreed(UnitId unit, TickNumber tick, std::size_t witnesses) const {
+  const auto boxes = boxes_.find(tick);
+  return boxes != boxes_.end() && (witnesses == 1 ? !boxes->second[unit].votes.empty()
+                                                  : boxes->second[unit].majority.has_value());
+}
+
 Ballots::Lack Ballots::lack(const Need& need, SteadyTime now) const {
   const auto boxes = boxes_.find(need.tick);
   if (boxes == boxes_.end()) {
-    return {~UnitSet{} >> (kUnitCount - need.units())};
+    return {~UnitSet{} >> (kUnitCount - need.units()) & ~need.excused};
   }
   Lack lack;
-  for (std::size_t unit = 0; unit < need.units(); ++unit) {
+  for (const UnitId unit : ids_of(~UnitSet{} >> (kUnitCount - need.units()) & ~need.excused)) {
     const Box& box = boxes->second[unit];
     const Vote* vote = box.leading();
     const Parcel* parcel = vote != nullptr ? box.parcel_for(*vote, need.readers) : nullptr;

@@ -33,6 +33,7 @@ class Ballots {
     TickNumber tick = 0;
     Readers readers;
     std::size_t witnesses = 2;  // The fewest nodes that must agree.
+    UnitSet excused;            // Nothing is needed of these, and what is taken of them is empty.
 
     [[nodiscard]] std::size_t units() const {
       return readers[kPublisherReader] ? kUnitCount : engine::kLaneCount;
@@ -62,6 +63,7 @@ class Ballots {
   std::vector<Dissent> add(NodeId node, const Results& results, SteadyTime now);
 
   [[nodiscard]] Count count(const Need& need) const;
+  [[nodiscard]] bool is_agreed(UnitId unit, TickNumber tick, std::size_t witnesses) const;
   [[nodiscard]] Lack lack(const Need& need, SteadyTime now) const;
 
   [[nodiscard]] UnitSet disputed() const;

@@ -50,6 +50,7 @@ class Computation {
 
  private:
   [[nodiscard]] TickNumber front() const;
+  [[nodiscard]] TickNumber next_awaited(UnitId unit) const;
   [[nodiscard]] UnitSet behind(TickNumber tick, TickNumber by) const;
   [[nodiscard]] UnitSet about_to_compute(TickNumber tick) const;
   [[nodiscard]] bool has_work() const;
@@ -80,6 +81,7 @@ class Computation {
                                                                 const LaneSet& lanes);
   [[nodiscard]] bool has_begun(const recording::Skip& step) const;
   [[nodiscard]] bool serial_stages_come_first() const;
+  [[nodiscard]] UnitSet kind_of(const UnitSet& units) const;
   [[nodiscard]] bool awaits_stragglers(TickNumber tick, const UnitSet& units) const;
   void heed_skips();
   void step_calibration();
@@ -118,6 +120,7 @@ class Computation {
   LostTraffic lost_traffic_{mesh_, news_, log_.chain(), supply_};
 
   Duty duty_;
+  UnitSet crowds_;         // As the newest cut names them.
   UnitSet from_the_past_;  // The publishers wait for results that no copy has kept.
   UnitSet resting_;        // Spares that are not stepped, and are let go once they have a snapshot.
   UnitSet newcomers_;      // They have not yet been live here.

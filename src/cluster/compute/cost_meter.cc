@@ -51,6 +51,9 @@ void CostMeter::add(std::span<const Ballots::Taken> of_tick, WallTime time,
   for (std::size_t unit = 0; unit < of_tick.size(); ++unit) {
     const Ballots::Taken& taken = of_tick[unit];
     const std::size_t copies = taken.witnesses.size();
+    if (copies == 0) {
+      continue;  // A late tile, of which this tick takes nothing.
+    }
     const double mean_us = std::reduce(taken.work_us.begin(), taken.work_us.end(), 0.0) /
                            static_cast<double>(std::max<std::size_t>(copies, 1));
     costs_.at(unit) += (mean_us - costs_.at(unit)) / static_cast<double>(ticks_);

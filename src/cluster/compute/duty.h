@@ -29,6 +29,7 @@ class Planner {
   void on_results(std::span<const Ballots::Taken> of_tick, WallTime time);
   void review();
   [[nodiscard]] Duty duty() const;
+  [[nodiscard]] const Costs& costs() const { return meter_.costs(); }
   [[nodiscard]] int relief_pct() const { return relief_.share_pct(); }
 
  private:

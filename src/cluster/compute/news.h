@@ -38,6 +38,13 @@ struct Hold {
   TickNumber until = 0;
 };
 
+// See crowds.h. The ticks are the last for which this node has two votes.
+struct Crowd {
+  engine::TileId tile = 0;
+  TickNumber agreed = 0;
+  TickNumber fed = 0;  // By the lanes.
+};
+
 struct EngineNews {
   std::uint32_t version = 0;
   bool out_of_service = false;
@@ -58,6 +65,7 @@ struct EngineNews {
   TickNumber failures_stand_until = 0;
   bool has_retried = false;              // They came although it had tried again.
   std::optional<TickNumber> on_no_disk;  // The first that it seeks, and every member says it lacks.
+  std::vector<Crowd> crowds;             // Only while it runs a publisher that keeps up.
 };
 
 // On a node's processors, of late. For the whole cluster, on its links too.

@@ -25,6 +25,7 @@ class ResultInbox {
   // long ago, and are asked for at once.
   [[nodiscard]] Ballots::Count gather(Ballots::Need need, bool past);
 
+  [[nodiscard]] const Ballots& ballots() const { return ballots_; }
   [[nodiscard]] UnitSet disputed() const { return ballots_.disputed(); }
   // Results outside these ticks are forgotten, and refused.
   void keep(TickNumber first, TickNumber last);

@@ -68,12 +68,16 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   std::shared_ptr<Stage> stage_;
   TickNumber next_tick_;
   PublisherCheck check_;
+  std::vector<recording::LateTile> late_;  // In the last tick that was prepared.
   std::vector<std::shared_ptr<Step>> prepared_;
   std::deque<std::shared_ptr<Step>> held_;  // From next_tick_ on.
   std::optional<SteadyTime> contradicted_since_;
   std::size_t stepping_ = 0;  // Ticks in the job under way.
   bool failed_ = false;
   CheckpointBuilder builder_;
+  std::optional<TickNumber>
+      names_states_;                    // The tick after a checkpoint's, until all is taken of it.
+  std::vector<Ballots::Taken> naming_;  // What has been.
   SteadyTime progressed_;
 };
 

@@ -172,7 +172,8 @@ class Orders {
     TickOrder order{.tick = cut->tick,
                     .network = network_,
                     .fit_overtime = cut->fit_overtime,
-                    .oldest_report = cut->oldest_report};
+                    .oldest_report = cut->oldest_report,
+                    .late_tiles = cut->late_tiles};
     if (!std::ranges::binary_search(skips_, Skip{cut->tick.number, kTrafficStage, version_})) {
       add_traffic(history_.find_blocks(*cut), order);
     }
