@@ -36,5 +36,8 @@ A unit that must start from a checkpoint asks the nodes that run it, and then al
 The price is paid when all three copies of a state are gone. The node that needs it says so, the voters withdraw the checkpoint, and all go back to the last whole one, as they do when the voters restart.
 That is up to two periods and the fetching further back. Twelve simulated nodes, nine of them restarted together, were publishing again within the test's 10 s.
 
+With long ticks, six machines that lost power together computed 25 s again. Turns are counted in ticks, one in four was nobody's, and none was taken early in a span. There every checkpoint is now one voter's,
+which leaves 8 s and the saving. A voter so fetches a third.
+
 In the simulation the limit is set to nothing. Three voters then joined 3 checkpoints where they had joined 12. With it, 200 seeds of two rounds on five nodes and 60 on twelve passed.
 The sizes on `five-nations` are scaled from a quarter of `nation`, and not measured.

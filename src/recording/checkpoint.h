@@ -11,8 +11,8 @@
 
 namespace wam::recording {
 
-// A voter that is running saves one at each multiple of this. Only a cold start needs one on disk,
-// and can afford to compute 16 s again.
+// A voter that is running saves one at least this often, and one in each span by its first multiple
+// of this. Only a cold start needs one on disk.
 constexpr engine::TickNumber kSaveEveryTicks = 640;
 
 struct Checkpoint {

@@ -4,6 +4,7 @@
 #include "audit.h"
 #include "cluster/compute/checkpoints.h"
 #include "process.h"
+#include "recording/usual_tick.h"
 #include "scene.h"
 
 namespace wam::simulation {
@@ -32,6 +33,23 @@ TEST(Saving, GivesACheckpointToStartFromThoughAUnitFailsBesideIt) {
       }
       audit_history(world);
     }
+  }
+}
+
+TEST(Saving, WithLongTicksSomeDiskHasEveryCheckpoint) {
+  World world(1, 3, recording::kMostStationsForShortTicks);
+  for (engine::TickNumber tick = kCheckpointTicks; tick <= 4 * kCheckpointTicks;
+       tick += kCheckpointTicks) {
+    ASSERT_TRUE(
+        world.timeline.run_until([&] { return world.witness.last_tick() > tick + 40; }, 20s));
+    engine::TickNumber newest = 0;
+    for (const auto& [id, machine] : world.machines) {
+      recording::MemoryFileSystem copy;
+      copy.restore(machine->disk.synced_snapshot());
+      const auto saved = recording::Recording(copy, kDataFolder).newest_checkpoint();
+      newest = std::max(newest, saved ? saved->tick.number : 0);
+    }
+    EXPECT_EQ(newest, tick);
   }
 }
 

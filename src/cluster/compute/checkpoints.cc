@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "cluster/ticks/tick_length.h"
 #include "recording/layout.h"
 
 namespace wam::cluster {
@@ -14,6 +15,7 @@ using recording::kSaveEveryTicks;
 static_assert(kSaveEveryTicks % kCheckpointTicks == 0);
 
 constexpr Duration kCatchUpTakes = 2s;
+constexpr TickNumber kTurns = 3;
 
 }  // namespace
 
@@ -240,19 +242,25 @@ bool Checkpoints::is_due_to_be_saved(TickNumber tick) const {
 }
 
 // The voters take turns, so that a cold start has half as much to compute again. But all save the
-// first of each span, on which retention may come to rest.
-TickNumber Checkpoints::last_turn_by(TickNumber tick) const {
+// first of each span, on which retention may come to rest. Where ticks are long, that would still
+// be up to 32 s, so every checkpoint is somebody's.
+bool Checkpoints::is_own_turn(TickNumber tick) const {
   const std::vector<NodeId> voters = mesh_.voters();
   const auto place = static_cast<TickNumber>(
       std::ranges::count_if(voters, [this](NodeId voter) { return voter < mesh_.self(); }));
-  TickNumber turn = tick;
-  for (; turn > saved_tick_; turn -= std::min(turn, kCheckpointTicks)) {
-    const bool begins_span = turn % recording::kSpanTicks <= kSaveEveryTicks;
-    if (turn % kSaveEveryTicks == (begins_span ? 0 : place * kCheckpointTicks % kSaveEveryTicks)) {
-      break;
-    }
+  const TickNumber into_span = tick % recording::kSpanTicks;
+  if (usual_tick_length(mesh_.settings().network) > engine::kTickLength) {
+    return into_span < kCheckpointTicks || tick / kCheckpointTicks % kTurns == place % kTurns;
   }
-  return turn;
+  return tick % kSaveEveryTicks ==
+         (into_span <= kSaveEveryTicks ? 0 : place * kCheckpointTicks % kSaveEveryTicks);
+}
+
+TickNumber Checkpoints::last_turn_by(TickNumber tick) const {
+  while (tick > saved_tick_ && !is_own_turn(tick)) {
+    tick -= std::min(tick, kCheckpointTicks);
+  }
+  return tick;
 }
 
 void Checkpoints::save(const CheckpointParts& checkpoint) {

@@ -84,7 +84,8 @@ class Checkpoints {
   void hold(const CheckpointParts& checkpoint);
   void go_back_if_a_state_is_lost();
   void hold_empty_state(TickNumber tick);
-  [[nodiscard]] TickNumber last_turn_by(TickNumber tick) const;  // To save one.
+  [[nodiscard]] bool is_own_turn(TickNumber tick) const;  // To save one.
+  [[nodiscard]] TickNumber last_turn_by(TickNumber tick) const;
   void save(const CheckpointParts& checkpoint);
 
   Mesh& mesh_;
