@@ -16,8 +16,9 @@ namespace {
 // and each attempt to connect gets only one SYN. journal/node-links.md has the measurements.
 constexpr Duration kLiveSilence = 700ms;
 constexpr Duration kBulkSilence = 2s;
-constexpr Duration kKeepAlive = 100ms;
-constexpr Duration kQuietKeepAlive = 400ms;  // A bulk link is idle nearly all the time.
+// Three fit in the shorter silence. In a large cluster more would be a quarter of all packets.
+constexpr Duration kKeepAlive = 200ms;
+constexpr Duration kQuietKeepAlive = 600ms;  // A bulk link is idle nearly all the time.
 constexpr Duration kConnectTimeout = 250ms;
 constexpr Duration kLiveShelfLife = 500ms;
 // For each channel, shared out among the links so that a stalled peer cannot use up the others'.
