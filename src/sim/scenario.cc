@@ -44,6 +44,7 @@ std::vector<Setting> settings_of(Scenario& s) {
       {"traffic.separated_share", &s.separated_share},
       {"corridor.count", &s.corridors, 1, 1000},
       {"corridor.aircraft", &s.corridor_aircraft, 0, 5000},
+      {"corridor.taper", &s.corridor_taper, 0.1, 1},
       {"corridor.mode_ac_share", &s.corridor_mode_ac_share},
       {"radio.mode_s_per_s", &s.mode_s_per_s, 0.5, 100},
       {"radio.mode_ac_per_s", &s.mode_ac_per_s, 1, 100},

@@ -173,7 +173,8 @@ struct Scenario {
   std::array<int, kSpecialNames.size()> special{};  // By Special.
   std::array<double, kQuirkNames.size()> quirks{};  // By Quirk.
   int corridors = 1;
-  int corridor_aircraft = 0;  // Shared evenly among the corridors.
+  int corridor_aircraft = 0;  // Of all the corridors.
+  double corridor_taper = 1;  // Each has this times the aircraft of the one before.
   double corridor_mode_ac_share = 0.5;
 
   double mode_s_per_s = 4.9;          // From a Mode S aircraft, all-call bursts aside.

@@ -1,6 +1,7 @@
 #include "sim/traffic/routes.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace wam::sim {
 namespace {
@@ -26,6 +27,18 @@ void add_hold(Route& route, const Waypoint& fix, const Point& inbound) {
       route.waypoints.push_back({fix.point + corner, fix.pressure_alt_m, fix.speed_m_per_s});
     }
   }
+}
+
+std::size_t corridor_of(std::size_t slot, const World& world) {
+  const std::size_t count = world.corridors.size();
+  const double taper = world.scenario.corridor_taper;
+  if (taper == 1) {
+    return slot * count / world.scenario.corridor_aircraft;
+  }
+  // The first k corridors have (1 - taper^k) / (1 - taper^count) of the slots.
+  const double share = (static_cast<double>(slot) + 0.5) / world.scenario.corridor_aircraft;
+  return static_cast<std::size_t>(std::log(1 - share * (1 - std::pow(taper, count))) /
+                                  std::log(taper));
 }
 
 }  // namespace
@@ -203,8 +216,7 @@ Route RoutePlanner::roam(bool fast, Random& random) const {
 
 // Four in ten fly one level. All drift sideways and differ in speed, so they cross and overtake.
 Route RoutePlanner::corridor(std::size_t slot, Random& random) const {
-  const Corridor& lane =
-      world_.corridors[slot * world_.corridors.size() / world_.scenario.corridor_aircraft];
+  const Corridor& lane = world_.corridors.at(corridor_of(slot, world_));
   const Point along = lane.exit - lane.entry;
   const auto at = [&](double share) -> Point {
     return lane.entry + along * share +

@@ -7,6 +7,7 @@
 #include "radio/frame_text.h"
 #include "sim/simulation.h"
 #include "sim/traffic/frames.h"
+#include "sim/traffic/routes.h"
 
 namespace wam::sim {
 namespace {
@@ -246,6 +247,19 @@ TEST(Radio, RepliesGarbleAtStationsThatDoNotDecodeThem) {
     return r.stations.size() <= 6 && r.stations.size() >= r.heard_by;
   }),
             1);
+}
+
+TEST(Traffic, CorridorsMayBeOfUnequalSize) {
+  const Day day(40, "corridor = {count = 2, aircraft = 40, taper = 0.25, mode_ac_share = 0}", 5);
+  const Corridor& second = day.world.corridors.at(1);
+  const RoutePlanner planner(day.world);
+  Random random(1, Stream{});
+  int in_second = 0;
+  for (std::size_t slot = 0; slot < 40; ++slot) {
+    const Point end = planner.plan(FlightKind::kCorridor, slot, random).waypoints.back().point;
+    in_second += (end - second.exit).norm() < 2 * second.half_width_m ? 1 : 0;
+  }
+  EXPECT_EQ(in_second, 8);
 }
 
 TEST(SpecialTraffic, NewcomersSwitchOnInFlightAndOneRadarAsksThemSeldom) {
