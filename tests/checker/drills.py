@@ -175,6 +175,25 @@ def flicker(do: Injector) -> None:
         do.crash("empty-disk", 0, voters[0])
 
 
+def stalls(do: Injector) -> None:
+    """Engines stand still, so that a cut rules on overdue ticks. One fails as that is decided."""
+    voters, others = do.settle()
+    with contextlib.ExitStack() as stall:
+        for name in voters[do.draw.choice((0, 0, 1)):] + others:
+            stall.enter_context(do.stalled(name))
+        time.sleep(do.draw.choice((0.9, 1.2, 1.5, 2.5)))
+    time.sleep(do.draw.uniform(0, 0.2))
+    kind = do.draw.choice(("none", "pause", "one-way", "kill", "power-loss", "all"))
+    do.draw.shuffle(voters)
+    if kind in ("kill", "power-loss"):
+        do.crash(kind, 0, voters[0])
+    elif kind == "all":
+        do.crash("power-loss", 0, *voters)
+    elif kind != "none":
+        with do.paused(voters[0]) if kind == "pause" else do.one_way(*voters[:2]):
+            time.sleep(do.draw.choice((0.1, 0.5, 1.5)))
+
+
 def overload(do: Injector) -> None:
     """Then one node fails, while what was put off comes in."""
     voters, _ = do.settle()
@@ -307,6 +326,7 @@ DRILLS = {
     "restart-in-turn": Drill("abc", restart_in_turn),
     "tangle": Drill("abc", tangle),
     "flicker": Drill("abc", flicker),
+    "stalls": Drill("abc", stalls),
     "overload": Drill("abc", overload),
     "slow-survivor": Drill("abc", slow_survivor),
     "amid-fits": Drill("abc", amid_fits),

@@ -14,6 +14,7 @@ from typing import Iterator
 
 import fault_log
 import layout
+from machine import frozen_threads
 from network import OUTSIDE
 from overload import starve
 from testbed import Status, Testbed, Trouble
@@ -130,6 +131,13 @@ class Injector:
         with self.logged("pause", name):
             yield
         self.bed.members[name].signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def stalled(self, name: str) -> Iterator[None]:
+        """It goes on saving and cutting ticks, but computes none."""
+        with (frozen_threads(self.bed.members[name].group(), "wam-compute"),
+              self.logged("stall", name)):
+            yield
 
     @contextlib.contextmanager
     def cut_off(self, name: str, from_clients: bool) -> Iterator[None]:

@@ -12,6 +12,7 @@ from typing import Any
 import layout
 
 BETWEEN_QUESTIONS_S = 0.3
+COUNTERS_KEPT = ("ticks_to_audit", "overdue_ticks")
 
 
 def ask(wam: list[str], cluster: Path, record: Path) -> dict[str, Any]:
@@ -21,7 +22,8 @@ def ask(wam: list[str], cluster: Path, record: Path) -> dict[str, Any]:
                             check=False).stdout
     status: dict[str, Any] = json.loads(answer or "{}")
     for node in status.get("nodes", []):
-        node["ticks_to_audit"] = node.pop("counters", {}).get("ticks_to_audit")
+        counters = node.pop("counters", {})
+        node |= {name: counters.get(name) for name in COUNTERS_KEPT}
     status |= {"asked_ns": asked_ns, "answered_ns": time.time_ns()}
     with open(record / layout.STATUS, "ab", buffering=0) as file:
         file.write(json.dumps(status).encode() + b"\n")

@@ -1,6 +1,7 @@
 """One node's process and folder, and the ways to harm them."""
 
 import contextlib
+import ctypes
 import os
 import random
 import shutil
@@ -23,6 +24,24 @@ SWITCHES = (
     "hang_tick",
 )
 SYNCED = "user.synced"  # Set by sabotage.cc.
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_FOR_ANY_THREAD = 0x40000000  # __WALL
+
+
+@contextlib.contextmanager
+def frozen_threads(pid: int, name: str) -> Iterator[None]:
+    """Signals stop only whole processes."""
+    ptrace = ctypes.CDLL(None).ptrace
+    with contextlib.ExitStack() as thaw:
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            if (task / "comm").read_text().strip() == name:
+                thread = int(task.name)
+                if ptrace(PTRACE_SEIZE, thread, None, None) != 0:
+                    raise Unavailable("ptrace")
+                thaw.callback(ptrace, PTRACE_DETACH, thread, None, None)
+                ptrace(PTRACE_INTERRUPT, thread, None, None)
+                os.waitpid(thread, WAIT_FOR_ANY_THREAD)
+        yield
 
 
 class Machine:
