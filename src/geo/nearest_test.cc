@@ -29,5 +29,15 @@ TEST(NearestPlaces, AreThoseThatALookAtAllWouldFind) {
   }
 }
 
+TEST(PlaceTree, FindsNoneBeyondTheReach) {
+  std::vector<Ecef> places(100, Ecef::Zero());
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    places[i].y() = static_cast<double>(i);
+  }
+  std::vector<PlaceTree::Neighbour> found;
+  PlaceTree(places).find_nearest({0, 50.25, 0}, 5, found, 1);
+  EXPECT_EQ(found, (std::vector<PlaceTree::Neighbour>{{0.0625, 50}, {0.5625, 51}}));
+}
+
 }  // namespace
 }  // namespace wam

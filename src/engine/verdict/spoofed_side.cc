@@ -1,32 +1,32 @@
 #include "engine/verdict/spoofed_side.h"
 
 #include <algorithm>
-#include <limits>
 #include <span>
 
 #include "engine/verdict/interference.h"
+#include "geo/nearest.h"
 
 namespace wam::engine {
 namespace {
 
 constexpr std::ptrdiff_t kFewestAircraft = 4;
 
-double distance_m2(std::span<const Ecef> places_m, const Ecef& from_m) {
-  double least_m2 = std::numeric_limits<double>::max();
-  for (const Ecef& place_m : places_m) {
-    least_m2 = std::min(least_m2, (place_m - from_m).squaredNorm());
-  }
-  return least_m2;
-}
-
 // Whether most of the aircraft that are nearer to `own_m` than to `other_m` are spoofed.
 bool lie_under_false_adsb(std::span<const Ecef> own_m, std::span<const Ecef> other_m,
                           const Sides& aircraft) {
+  std::vector<Ecef> all_m(other_m.begin(), other_m.end());
+  all_m.insert(all_m.end(), own_m.begin(), own_m.end());
+  const PlaceTree tree(all_m);
+  std::vector<PlaceTree::Neighbour> nearest;
   const auto is_above = [&](const Ecef& place_m) {
-    return distance_m2(own_m, place_m) < distance_m2(other_m, place_m);
+    tree.find_nearest(place_m, 1, nearest);
+    return nearest.at(0).second >= other_m.size();
   };
   const std::ptrdiff_t spoofed = std::ranges::count_if(aircraft.astray_m, is_above);
-  return spoofed > 0 && spoofed > std::ranges::count_if(aircraft.sound_m, is_above);
+  std::ptrdiff_t sound = 0;
+  return spoofed > 0 && std::ranges::none_of(aircraft.sound_m, [&](const Ecef& place_m) {
+           return is_above(place_m) && ++sound == spoofed;
+         });
 }
 
 std::ptrdiff_t count_within(const BlindArea& circle, std::span<const Ecef> places_m) {
