@@ -57,6 +57,21 @@ The first 70 s of one seed had not shown that. These are 130 s of Mode S, with t
 
 The time from a fault's onset to its verdict was not measured. In a calm region of 88 stations, a fit begins within 2 s of a step of 500 ns.
 
+## A region that is losing reports
+
+The budget proved too hard on real trouble. A region with many gross faults ran up a debt of a minute, and was then fitted every 10 s with a wrong story.
+An edit that put 26 of 260 sites 1 km off delivered 79%, for 0.6.0's 97. So did 90 stations amid many clock faults, of which eight at a time stamp at random. These are Mode S alone; the last column is the fits' CPU in ms a second.
+
+| | the edit, % | those 90 stations, three seeds, % | `nation-attacked`; echoes at every site |
+|---|---|---|---|
+| 0.6.0 | 97.0 | 92.2, 95.3, 94.7 | 706; 621 |
+| the budget | 78.9 | 86 and 80 on the last two | 179; 165 |
+| a fit with gross news costs a twentieth, and cancels the debt | | 90.3, 85.9, 85.4 | |
+| no budget | | 93.7, 93.1, 90.8 | 466; 716 |
+| **no debt holds back a region that is losing reports** | 95.7 | 92.2, 96.2, 92.6 | 267; 162 |
+
+It is losing them if three of its stations are barred, or a tenth of its replies fit nothing. Echoes at every site do the latter for good, so it counts only when new, or within 6 s of a gross fault. Shedding turns the rule off.
+
 ## The price
 
 Of the 0.05 point of delivery that the gate and the fits may spend, `ordinary-day` took 0.08 in its first minute on one seed, where its sparse regions wait for a fit; the peak and `nation` took none.
@@ -73,7 +88,7 @@ Now every station gets up to 15 m more once 5 to 25% of the sites have been move
 | 12 m, seed 13 | 99.99 → 100 | **12.3 → 14.3** | 98.2 → 99.9 | 125 → 110 |
 
 `rough_survey_costs_sevenfold` **still fails:** it fell from 6.7 or more times the CPU to 3.6, and with `--echoes` from 10.5 to 3.3, where 3 would pass. `dense_network_cost_grows_fast` passes, at 2.0. Each of some 100 adopted faults is still set against every other fault (`Tally::moved`).
-A survey error for all sites, estimated as the air is, would mend the cost, and replace that allowance.
+[One spread for all sites](rough-surveys.md) has since mended the first, and replaced that allowance.
 
 With 60 aircraft over three hubs, the ellipse held 93.9% on the seed of `TheFitsRegionsDoNotDriftApart`, for 0.6.0's 94.2, though over six seeds it held 94.2 for 93.9. More fits did not help.
 It holds 99% at first and 92% after 40 s, once the listed faults are ruled out and no longer cover for what the model lacks. Where there are several regions, a bias's own variance and 1.5 m of survey now count in the ellipse.

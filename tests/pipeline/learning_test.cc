@@ -154,6 +154,20 @@ beacons.most_per_s = 1
   EXPECT_GT(tally.in_ellipse.value(), 0.94);
 }
 
+TEST(Learning, SitesThatWereReadOffAMapGiveSharpReportsWithHonestEllipses) {
+  const Flown tally = fly(R"(
+network.area_km2 = 180000
+network.stations = 100
+network.survey_error_m = 30
+traffic.aircraft = 300
+traffic.mode_ac_share = 0
+)",
+                          11, 40);
+  EXPECT_GT(tally.five_stations.total().value(), 0.99);
+  EXPECT_LT(tally.horizontal_m.quantile(0.95), 15);
+  EXPECT_GT(tally.in_ellipse.value(), 0.94);
+}
+
 TEST(Learning, TwoMakesOfReceiverThatStampModeAcApartServeAsOne) {
   const Flown tally = fly(small_map_with(50, ""), 3, 120, false, [](Reception& reception) {
     reception.arrival.ns += reception.frame.is_mode_ac() && reception.station % 2 == 0 ? 300 : 0;

@@ -70,7 +70,8 @@ struct StationRecord {
            is_unsettled();
   }
   [[nodiscard]] bool may_bridge() const {
-    return !correction.is_excluded && !correction.shift && !contradicted_since;
+    return !correction.is_excluded && (!correction.shift || correction.shift->is_usual) &&
+           !contradicted_since;
   }
 
   template <class Self>

@@ -154,6 +154,10 @@ void Adjustment::find_components() {
 }
 
 void Adjustment::lay_out_sites() {
+  const auto move = [](Place& place, const Eigen::Vector3d& by_m) {
+    place.position += by_m;
+    place.height_m = vertical_at(place.position).height_m;
+  };
   for (std::size_t i = 0; i < stations_.size(); ++i) {
     const SurveyedSite& site = evidence_->stations[i];
     const StationStory& own = story_.stations[site.id];
@@ -161,10 +165,16 @@ void Adjustment::lay_out_sites() {
                     std::min<double>(own.noise_m2.value_or(site.beacon_noise_m2),
                                      kMostNoiseRatio * site.beacon_noise_m2)};
     stations_[i].drift_m_per_s = own.drift_m_per_s;
+    if (const Story::Aside* const aside = story_.aside_of(site)) {
+      move(stations_[i], aside->by_m);
+    }
   }
   for (std::size_t i = 0; i < beacons_.size(); ++i) {
     beacons_[i] = {evidence_->beacons[i].position, evidence_->beacons[i].height_m,
                    beacons_[i].bias_m};
+    if (const auto* const aside = story_.aside_of(evidence_->beacons[i], FaultKind::kBeaconPlace)) {
+      move(beacons_[i], aside->by_m);
+    }
   }
   for (std::size_t i = 0; i < story_.faults.size(); ++i) {
     const AdoptedFault& adopted = story_.faults[i];
@@ -175,8 +185,7 @@ void Adjustment::lay_out_sites() {
       }
       place.faults.push_back(i);
       if (adopted.fault.dimensions() == 3) {
-        place.position += adopted.value_m;
-        place.height_m = vertical_at(place.position).height_m;
+        move(place, adopted.value_m);
       }
     };
     for (const int station : evidence_->struck_by(adopted.fault)) {
@@ -399,7 +408,9 @@ double Adjustment::add_priors(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient
   }
   for (std::size_t i = 0; i < story_.faults.size(); ++i) {
     const AdoptedFault& adopted = story_.faults[i];
-    const FaultPrior prior = Odds(adopted.fault, *evidence_, story_).prior(adopted.size);
+    const FaultPrior prior =
+        adopted.is_rough ? FaultPrior{.spread_m = story_.survey_m * Eigen::Matrix3d::Identity()}
+                         : Odds(adopted.fault, *evidence_, story_).prior(adopted.size);
     const int size = adopted.fault.dimensions();
     const Eigen::Vector3d off_m = adopted.value_m - prior.mean_m;
     log_density +=

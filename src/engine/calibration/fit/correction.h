@@ -14,6 +14,7 @@ namespace wam::engine {
 struct Shift {
   Eigen::Vector3d ecef_m = Eigen::Vector3d::Zero();  // From its survey to where it seems to be.
   bool is_certain = false;                           // Enough to name the site.
+  bool is_usual = false;                             // All sites around it are about as far off.
 };
 
 struct Correction {

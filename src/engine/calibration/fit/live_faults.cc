@@ -314,27 +314,6 @@ class Reflections {
   std::map<std::pair<StationId, bool>, Rivals> unadopted_;  // By whether aircraft are late.
 };
 
-// Where many sites of a large region are off their surveys, so are the rest, by too little to be
-// adopted. The story takes those for exact.
-void allow_for_rough_surveys(const Adjustment& adjustment, RegionDoubts& doubts) {
-  constexpr double kRoughM = 15;
-  constexpr double kSoundShare = 0.05;
-  constexpr double kRoughShare = 0.25;
-  const Evidence& evidence = adjustment.evidence();
-  if (!evidence.is_large()) {
-    return;
-  }
-  const auto places =
-      std::ranges::count_if(adjustment.story().faults,
-                            [](const AdoptedFault& each) { return each.fault.dimensions() == 3; });
-  const double share = static_cast<double>(places) / static_cast<double>(evidence.stations.size());
-  const double roughness =
-      std::clamp((share - kSoundShare) / (kRoughShare - kSoundShare), 0.0, 1.0);
-  for (std::size_t station = 0; station < evidence.stations.size(); ++station) {
-    doubts.covariance[station * (station + 3) / 2] += roughness * kRoughM * kRoughM;
-  }
-}
-
 }  // namespace
 
 RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing) {
@@ -351,7 +330,11 @@ RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing)
       weighing.covariance().block<Story::kWeatherTerms, Story::kWeatherTerms>(weather, weather);
   doubts.unknowns.resize(columns.size());
 
-  allow_for_rough_surveys(adjustment, doubts);
+  for (std::size_t station = 0; station < doubts.stations.size(); ++station) {
+    if (const auto* aside = adjustment.story().aside_of(adjustment.evidence().stations[station])) {
+      doubts.covariance[station * (station + 3) / 2] += aside->variance_m2;
+    }
+  }
   add_faults_at_large(adjustment, doubts);
 
   // The rivals of one fault exclude each other, and so do the sizes of any.

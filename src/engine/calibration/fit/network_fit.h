@@ -67,6 +67,7 @@ class NetworkFit {
     FitOutcome findings{std::make_shared<const Findings>()};
     std::vector<StoredReply> replies;  // Since the last fit began.
     std::uint32_t surprises = 0;       // Among those.
+    bool was_surprised = false;        // By those of the last fit.
     bool leans = false;  // One of its stations has been late or early in several running.
     WallTime paid_at;    // For the fits that it has hurried, or if it is large for all.
     WallTime urgent_until;
@@ -79,8 +80,8 @@ class NetworkFit {
 
     template <class Self>
     static auto fields(Self& self) {
-      return std::tie(self.centre, self.replies, self.surprises, self.leans, self.paid_at,
-                      self.urgent_until, self.job, self.name, self.disagreements);
+      return std::tie(self.centre, self.replies, self.surprises, self.was_surprised, self.leans,
+                      self.paid_at, self.urgent_until, self.job, self.name, self.disagreements);
     }
     void launch();
     // Adds a residual to its station's sum. Returns how much sooner its next reply is wanted.
@@ -90,6 +91,7 @@ class NetworkFit {
     [[nodiscard]] bool may_hurry(WallTime now) const;
     [[nodiscard]] bool has_changed(const Records& records) const;
     [[nodiscard]] bool is_surprised() const;
+    [[nodiscard]] bool loses_reports(const Records& records, WallTime now) const;
     [[nodiscard]] bool has_clocks(const Records& records) const;
     // How long after the last fit the next is due, if no station has changed.
     [[nodiscard]] Duration rest_if_small(WallTime now, bool is_shedding) const;

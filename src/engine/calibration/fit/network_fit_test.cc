@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "engine/calibration/order_statistics.h"
 #include "engine/calibration/test_network.h"
 
 namespace wam::engine {
@@ -299,16 +300,54 @@ TEST_F(LargeRegion, ManyRoughSurveysAreCorrectedTogether) {
     corrected += (used - to_ecef(grid.stations[station].position)).norm() < 25 ? 1 : 0;
   }
   EXPECT_GT(corrected, 30);
+}
 
-  // The others are then not taken for exact.
-  const Sites& sites = grid.context->sites();
-  Exposure exposure;
-  grid.context->doubts().expose(
-      sites, std::array{sites[kInTheMiddle].id, sites[kInTheMiddle + 2].id},
-      to_ecef(GridNetwork::place(4, 4, 8000)), SignalKind::kShort, exposure);
-  ByStation<3> difference = ByStation<3>::Zero(2, 3);
-  difference.col(0) << 1, -1;
-  EXPECT_GT(exposure.lasting_m2(difference)(0, 0), 2 * 15 * 15);
+TEST_F(LargeRegion, AnEditThatMisplacesManySitesCostsThemOnlySeconds) {
+  grid.run(30s);
+  for (std::size_t station = 3; station < grid.stations.size(); station += 10) {
+    grid.described.stations[station].position.lat_deg += 1000 * kDegreesPerMetre;
+  }
+  grid.edit();
+  grid.run(7s);
+  EXPECT_EQ(grid.usable_count(), grid.stations.size());
+  for (StationIndex station = 3; station < grid.stations.size(); station += 10) {
+    const Ecef& used = grid.context->sites()[station].position_ecef_m;
+    EXPECT_LT((used - to_ecef(grid.stations[station].position)).norm(), 60) << station;
+  }
+}
+
+struct RoughRegion : LargeRegion {
+  RoughRegion() {
+    std::mt19937 dice(1);  // NOLINT(cert-msc*)
+    std::uniform_real_distribution<double> off(-50 * kDegreesPerMetre, 50 * kDegreesPerMetre);
+    for (Station& station : grid.described.stations) {
+      station.position.lat_deg += off(dice);
+      station.position.lon_deg += off(dice);
+    }
+  }
+  [[nodiscard]] double error_m(StationIndex station) const {
+    return (grid.context->sites()[station].position_ecef_m -
+            to_ecef(grid.stations[station].position))
+        .norm();
+  }
+};
+
+TEST_F(RoughRegion, ItsSitesArePlacedAndThenSeldomFitted) {
+  grid.run(40s);
+  EXPECT_LE(fits_in(40s), 4U);
+  std::vector<double> errors_m;
+  for (StationIndex station = 0; station < grid.stations.size(); ++station) {
+    errors_m.push_back(error_m(station));
+  }
+  EXPECT_LT(median(errors_m), 12);
+  EXPECT_THAT(grid.named(), IsEmpty());
+}
+
+TEST_F(RoughRegion, OneThatIsFartherOffIsStillNamedAndCorrected) {
+  grid.described.stations[kInTheMiddle].position.lat_deg += 400 * kDegreesPerMetre;
+  grid.run(60s);
+  EXPECT_THAT(grid.named(), testing::ElementsAre(kInTheMiddle));
+  EXPECT_LT(error_m(kInTheMiddle), 25);
 }
 
 TEST(NetworkFit, OnlyReflectorsAtSeveralStationsCastDoubtOnTheRest) {

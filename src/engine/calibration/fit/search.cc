@@ -408,9 +408,19 @@ bool has_a_new_gross_fault(const Story& before, const Story& story) {
   });
 }
 
-bool is_riddled(const Story& story, const Evidence& evidence) {
-  constexpr std::size_t kOneIn = 8;
-  return kOneIn * story.faults.size() > evidence.stations.size();
+// Among many reflectors, some large one always comes or goes.
+bool has_gross_news(const Story& before, const Story& found) {
+  constexpr std::ptrdiff_t kManyEchoes = 5;
+  const auto is_an_echo = [](const AdoptedFault& each) {
+    return each.fault.kind == FaultKind::kSectorEcho || each.fault.kind == FaultKind::kPathEcho;
+  };
+  const bool is_riddled =
+      std::ranges::count(found.faults, FaultKind::kSectorEcho,
+                         [](const auto& each) { return each.fault.kind; }) >= kManyEchoes;
+  return std::ranges::any_of(found.faults, [&](const AdoptedFault& each) {
+    return !each.fault.is_of_an_aircraft() && each.size_m() > kMildM &&
+           !(is_riddled && is_an_echo(each)) && before.find(each.fault) == nullptr;
+  });
 }
 
 // Each would have hundreds of rivals, and none that matters.
@@ -435,12 +445,7 @@ Conclusion search(Evidence& evidence, const Story& story,
   }
   search.improve(best);
   const Story& found = best.adjustment->story();
-  evidence.has_gross_news |= std::ranges::any_of(found.faults, [&](const AdoptedFault& each) {
-    return !each.fault.is_of_an_aircraft() && each.size_m() > kMildM &&
-           story.find(each.fault) == nullptr;
-  });
-  // Among so many faults, some large one always comes or goes.
-  evidence.has_gross_news &= !is_riddled(found, evidence);
+  evidence.has_gross_news |= has_gross_news(story, found);
   const AdoptedFault* const doubted = reconsidered ? found.find(*reconsidered) : nullptr;
   // An echo's edges may have grown around another fault.
   const bool reconsiders = doubted != nullptr && (!evidence.is_large() || !is_mild(*doubted) ||

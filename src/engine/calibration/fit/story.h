@@ -17,6 +17,7 @@ struct AdoptedFault {
   Fault fault;
   std::uint8_t size = 0;  // In sizes_of().
   Eigen::Vector3d value_m = Eigen::Vector3d::Zero();
+  bool is_rough = false;  // A place whose prior is Story::survey_m instead. See survey.h.
 
   [[nodiscard]] const FaultSize& prior() const { return sizes_of(fault.kind)[size]; }
   [[nodiscard]] double size_m() const {
@@ -57,6 +58,11 @@ struct Story {
   static constexpr Duration kKnownFor = 24h * 365;
   static constexpr Duration kStirsFor = 3min;
 
+  struct Aside {
+    Eigen::Vector3d by_m = Eigen::Vector3d::Zero();
+    float variance_m2 = 0;  // Of that, along a level axis.
+  };
+
   std::vector<AdoptedFault> faults;
   std::map<StationId, StationStory> stations;
   Eigen::Matrix<double, kWeatherTerms, 1> weather_m = decltype(weather_m)::Zero();
@@ -67,10 +73,18 @@ struct Story {
   float roughness_m2 = 0;  // The mean square of the standing echoes.
   std::map<Fault, Suspicion> suspects;
   std::map<Fault, WallTime> stirring;  // Until then it is likelier to be growing.
+  double survey_m = 0;            // If all sites are off their surveys: by so much along each axis.
+  std::map<Fault, Aside> asides;  // And each by this, besides any fault.
 
   [[nodiscard]] const AdoptedFault* find(const Fault& fault) const {
     const auto at = std::ranges::find(faults, fault, &AdoptedFault::fault);
     return at != faults.end() ? &*at : nullptr;
+  }
+  // Null if there is none.
+  [[nodiscard]] const Aside* aside_of(const SurveyedSite& site,
+                                      FaultKind kind = FaultKind::kStationPlace) const {
+    const auto at = asides.find(Fault{kind, site.id}.at(site.site));
+    return at != asides.end() ? &at->second : nullptr;
   }
   [[nodiscard]] bool doubts_altitude(Address aircraft) const {
     return find({FaultKind::kAltitudeOffset, aircraft}) != nullptr ||
