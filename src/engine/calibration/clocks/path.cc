@@ -13,9 +13,6 @@ constexpr std::size_t kMostKept = 8;
 // The 2 s by which a backlogged link may lag, and a little more.
 constexpr Duration kBacklogPatience = 2200ms;
 
-// A detour of 900 m.
-constexpr double kLongestEchoNs = 3000;
-
 // When a cell is founded by a station with two clocks, its hearers start in two camps, blamelessly.
 constexpr Duration kCampsFormWithin = 4s;
 

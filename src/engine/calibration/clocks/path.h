@@ -119,6 +119,9 @@ struct Path {
   }
 };
 
+// A detour of 900 m.
+constexpr double kLongestEchoNs = 3000;
+
 // Sightings that it takes to prove a small step or a second clock. Echoes can mimic fewer.
 constexpr std::size_t kFewestToDoubt = 5;
 

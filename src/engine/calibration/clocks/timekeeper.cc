@@ -64,6 +64,11 @@ void on_found(const ClockEvent& event, Records& records, WallTime now) {
         (event.kind == Kind::kJumped || (lost && event.kind == Kind::kFound))) {
       name_jump(records, event.station, now);
     }
+    // So short a step may be an echo that began or ended over all of its beacons. The clock has
+    // then taken it up, and is wrong for the aircraft that are heard by another way.
+    if (event.kind == Kind::kJumped && std::abs(event.late_ns) < kLongestEchoNs) {
+      station.steady_since = now;
+    }
     for (Path* path : outdated) {
       path->locked = false;
       path->has_news = true;
