@@ -52,8 +52,8 @@ bool is_sampled(const Reception& reception, int bits) {
   if (frame.is_mode_ac()) {
     // Thick garbling fills every place of a reply, so the rate of that code measures it.
     const Code code = mode_ac_code(frame);
-    return {lane_of_code(code),
-            code == kCodeCount - 1 || is_sampled_level(code, reception.delivered, sample_bits)};
+    return {lane_of_code(code), sample_bits == 0 || code == kCodeCount - 1 ||
+                                    is_sampled_level(code, reception.delivered, sample_bits)};
   }
   const std::optional<Sender> sender = mode_s_sender(frame);
   if (beacons != nullptr && (!sender || beacons->may_hold(sender->address)) &&

@@ -45,7 +45,7 @@ struct Route {
 // of the traffic, and twenty replies a second for an average station at the customer's peak.
 constexpr int kUsualSampleBits = 4;
 // Fewer in a small network, and where aircraft may have to time the stations. At none, all-call
-// replies are sampled too.
+// replies are sampled too, and all of Mode A/C.
 [[nodiscard]] int sample_bits(const Network& network);
 
 // Whether the calibrator gets the Mode C replies with that code which are delivered then. It is one

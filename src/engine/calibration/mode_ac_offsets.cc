@@ -255,6 +255,12 @@ ModeAcOffsets::Offsets ModeAcOffsets::fit(const Sites& sites) const {
   return late;
 }
 
+bool ModeAcOffsets::has_measured(StationId station) const {
+  return std::ranges::any_of(pairs_, [&](const auto& each) {
+    return (each.first.first == station || each.first.second == station) && each.second.is_known();
+  });
+}
+
 std::vector<Duration> ModeAcOffsets::late(const Sites& sites) const {
   std::vector<Duration> all(late_.empty() ? 0 : sites.size());
   for (const auto& [id, time] : late_) {

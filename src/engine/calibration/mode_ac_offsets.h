@@ -29,6 +29,7 @@ class ModeAcOffsets {
   // Puts in force what has been measured. About once a second. False if late() is as before.
   [[nodiscard]] bool review(const Sites& sites);
 
+  [[nodiscard]] bool has_measured(StationId station) const;
   // By StationIndex, against the middle station. Empty if all stamp alike.
   [[nodiscard]] std::vector<Duration> late(const Sites& sites) const;
 

@@ -1,0 +1,39 @@
+# Letting Mode C replies test the sites
+
+**Problem.** In 569 new odd networks, 69 delivered under half. 28 of those had only Mode A/C aircraft, as had 8 of the 15 with no fault.
+The fit heard only Mode S, so under such a sky no site was ever tested, and no misplaced beacon corrected. The gate withheld whatever an untested beacon could have moved.
+
+**First, a bound.** A prototype took every legal altitude code as a Mode S reply, and was told the true squawks. On 55 such draws it delivered 64.8%, for 40.5%. That was worth building.
+
+**Which code is the altitude?** A radar asks in both modes within 25 ms. If one place sends just two codes, and only one can be an altitude, that one is. So the calibrator of a network of up to 100 stations now hears all of Mode A/C.
+It looks at none of it while a Mode S reply has reached four stations in the last 4 s, so such skies keep their reports' bytes.
+
+| on those 55 draws | delivered | under half |
+|---|---|---|
+| Before | 40.5% | 31 |
+| The prototype, which also used Mode C beside Mode S | 64.8% | 17 |
+| Pairs of codes | 58.8% | 21 |
+| And the squawk's replies, at the pair's altitude | 59.1% | 20 |
+
+The last row is within chance, and was not kept.
+
+**A second make of receiver.** With some stations' Mode A/C stamps off alike (`--built makes`), the fit told false stories. In one draw it moved two sound stations by over 1 km, and another had 7 wrong reports.
+It has no fault for such a make, and once it had made the replies fit, the tiles' own tests of stamps passed too. So until a Mode S reply has come, a story that blames a station ends the use of Mode C, and every station is tested anew.
+
+| what Mode C alone may correct | 109 draws with one make | 82 with two | wrong |
+|---|---|---|---|
+| Not used | 40.2% | 31.4% | 0 |
+| Nothing: it may only clear sites | 47.3% | 32.4% | 0 |
+| **A beacon** | 67.8% | 34.7% | 0 |
+| Anything | about 72% | about 67% | 7 |
+
+These are the draws, of 150 each, that had a report in some version. The last row is scaled from all 150.
+A beacon's correction is dropped as the first Mode S reply comes, which may be about 0.3 s after that aircraft's first fix. From then on a station's Mode C counts only once its offset has been measured.
+
+**Garbling poisoned the weather.** A test of three aircraft on 7010, which reads as 22,300 ft, fell from 98% to 38%. Now and then a neighbour added a pulse to a true altitude, so that 7010 seemed the only legal code of the pair.
+Those few replies were all the evidence, and the map of heights went 700 m off. Now a squawk must come in three passes, and a code that has lately come with a possible altitude is not used. That cost 1.5 points on the 109 draws.
+
+**What it costs.** Some draws lose: 5 of 143 lost over 10 points. A lone beacon that the fit has weighed, and could not clear, is doubted more than one that it has never weighed.
+
+**Not mended.** Islands that no beacon joins are seldom tied, since a tie needs six replies in 2 s, and one aircraft under a few radars sends about four. That is most of what is still silent.
+A faulty station is not corrected. Mode C would also help beside a few Mode S aircraft, by 16 to 50 points in four draws, but then the fit needs a fault for the offsets.
