@@ -6,6 +6,7 @@
 #include "process.h"
 #include "run.h"
 #include "scene.h"
+#include "seeds.h"
 
 namespace wam::simulation {
 namespace {
@@ -82,7 +83,7 @@ TEST_F(LargeStates, TheVotersGoBackToAWholeCheckpointOnceNoNodeHasThem) {
 }
 
 class LargeStatesOfSeeds : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(Seeds, LargeStatesOfSeeds, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeStatesOfSeeds, testing::Range(0, kSeeksRareSeeds ? 4 : 1));
 
 TEST_P(LargeStatesOfSeeds, KeepThePromisesThroughTheSeededFaults) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {

@@ -19,6 +19,9 @@ constexpr double kVoteShare = 1.0 / 16;
 // As shares of the mean load: the difference at which units begin to move, and at which they stop.
 constexpr double kUneven = 0.25;
 constexpr double kEven = 0.08;
+// From this many nodes, units keep to groups. A tick waits whenever two nodes that share a unit
+// stall, and with units scattered that is any two. See journal/groups-of-three.md.
+constexpr std::size_t kGroupsFrom = 15;
 
 using Chosen = std::vector<std::size_t>;  // Indexes of nodes.
 
@@ -89,9 +92,42 @@ class Table {
     }
   }
 
-  // The unit that would leave the two most alike, among those that by the move lose no zone,
-  // and gain no second laggard.
-  [[nodiscard]] std::optional<UnitId> best_to_move(std::size_t from, std::size_t to) const {
+  [[nodiscard]] bool keeps_groups() const { return seats_.size() >= kGroupsFrom; }
+  [[nodiscard]] int shared(std::size_t a, std::size_t b) const {
+    return static_cast<int>((seats_[a].units & seats_[b].units).count());
+  }
+
+  // Least for one of the others' group, and then for one that is in none yet.
+  [[nodiscard]] int strangeness(std::size_t seat, const Chosen& others) const {
+    const auto strangers = std::ranges::count_if(
+        others, [&](std::size_t other) { return keeps_groups() && shared(seat, other) == 0; });
+    return static_cast<int>(strangers) * (seats_[seat].units.any() ? 2 : 1);
+  }
+
+  // For each unit of `from`, how many more units its other nodes share with `to` than with `from`.
+  [[nodiscard]] std::array<int, kUnitCount> pulls(std::size_t from, std::size_t to) const {
+    std::array<int, kUnitCount> pulls{};
+    for (std::size_t seat = 0; seat < seats_.size() && keeps_groups(); ++seat) {
+      if (const UnitSet both = seats_[seat].units & seats_[from].units;
+          seat != from && both.any()) {
+        const int pull = shared(seat, to) - shared(seat, from);
+        for (const UnitId unit : ids_of(both)) {
+          pulls[unit] += pull;
+        }
+      }
+    }
+    return pulls;
+  }
+
+  struct Move {
+    UnitId unit = 0;
+    std::size_t to = 0;
+    int pull = 0;
+  };
+
+  // The unit with the most pull that would leave the two most alike, among those that by the move
+  // lose no zone, and gain no second laggard.
+  [[nodiscard]] std::optional<Move> best_to_move(std::size_t from, std::size_t to) const {
     UnitSet movable = seats_[from].units & ~seats_[to].units;
     for (std::size_t seat = 0; seat < seats_.size(); ++seat) {
       const Seat& other = seats_[seat];
@@ -101,15 +137,19 @@ class Table {
         movable &= ~other.units;
       }
     }
-    std::optional<UnitId> best;
-    double least_gap = gap(from, to);
+    const auto pull_on = pulls(from, to);
+    std::optional<Move> best;
+    std::pair<int, double> least;
     for (const UnitId unit : ids_of(movable)) {
       // One that is nearly as large as the gap would only turn it round.
       const double closes = costs_[unit] * (seats_[from].slowness + seats_[to].slowness);
       const double after = std::abs(gap(from, to) - closes);
-      if (after < least_gap && closes < 1.5 * gap(from, to)) {
-        best = unit;
-        least_gap = after;
+      if (after >= gap(from, to) || closes >= 1.5 * gap(from, to)) {
+        continue;
+      }
+      if (const std::pair rank(-pull_on[unit], after); !best || rank < least) {
+        best = {unit, to, pull_on[unit]};
+        least = rank;
       }
     }
     return best;
@@ -119,12 +159,17 @@ class Table {
   bool move_one(Chosen& takers, double least) {
     std::ranges::sort(takers, {}, [&](std::size_t seat) { return std::pair(load(seat), seat); });
     for (auto from = takers.rbegin(); from != takers.rend(); ++from) {
+      std::optional<Move> best;
       for (const std::size_t to : takers) {
-        if (const auto unit = gap(*from, to) > least ? best_to_move(*from, to) : std::nullopt) {
-          set(*from, *unit, false);
-          set(to, *unit, true);
-          return true;
+        const auto move = gap(*from, to) > least ? best_to_move(*from, to) : std::nullopt;
+        if (move && (!best || move->pull > best->pull)) {
+          best = move;
         }
+      }
+      if (best) {
+        set(*from, best->unit, false);
+        set(best->to, best->unit, true);
+        return true;
       }
     }
     return false;
@@ -156,12 +201,16 @@ void place_units(std::span<Seat> seats, const Costs& costs, std::size_t copies,
   std::ranges::stable_sort(units, std::greater{}, [&](UnitId unit) { return table.cost(unit); });
   Chosen chosen;
   for (const UnitId unit : units) {
+    // A lost node's units are spread, so that many take them on at once.
+    const bool is_new =
+        std::ranges::none_of(seats, [&](const Seat& seat) { return seat.units[unit]; });
     const auto rank = [&](std::size_t seat) {
+      const int strangeness = is_new ? table.strangeness(seat, chosen) : 0;
       const bool is_second_laggard =
           table.lags(seat) &&
           std::ranges::any_of(chosen, [&](std::size_t other) { return table.lags(other); });
       return std::tuple(is_second_laggard, !seats[seat].units[unit], !seats[seat].live[unit],
-                        table.load(seat));
+                        strangeness, table.load(seat));
     };
     for (chosen.clear(); chosen.size() < copies + (disputed[unit] ? 1 : 0);) {
       // Turning the start from round to round pairs each node with many others.

@@ -9,7 +9,8 @@ namespace wam::cluster {
 namespace {
 
 struct Cluster {
-  Cluster(NodeId nodes, int zones) : members(nodes) {
+  Cluster(NodeId nodes, int zones, std::size_t its_copies = 2)
+      : copies(its_copies), members(nodes) {
     for (NodeId id = 1; id <= nodes; ++id) {
       members[id - 1] = {.id = id, .zone = std::to_string(id % zones), .voter = id <= 3};
       seats.push_back({{&members[id - 1], true}});
@@ -21,24 +22,24 @@ struct Cluster {
   }
 
   void plan(const UnitSet& disputed = {}) {
-    place_units(seats, costs, 2, disputed);
+    place_units(seats, costs, copies, disputed);
     even_out(seats, costs);
   }
 
   [[nodiscard]] std::vector<const recording::Member*> copies_of(UnitId unit) const {
-    std::vector<const recording::Member*> copies;
+    std::vector<const recording::Member*> nodes;
     for (const Seat& seat : seats) {
       if (seat.units[unit]) {
-        copies.push_back(seat.node.member);
+        nodes.push_back(seat.node.member);
       }
     }
-    return copies;
+    return nodes;
   }
 
   [[nodiscard]] bool has_each_in_two_zones() const {
     return std::ranges::all_of(ids_of(~UnitSet{}), [this](UnitId unit) {
-      const auto copies = copies_of(unit);
-      return copies.size() == 2 && !same_zone(*copies[0], *copies[1]);
+      const auto nodes = copies_of(unit);
+      return nodes.size() == 2 && !same_zone(*nodes[0], *nodes[1]);
     });
   }
 
@@ -63,6 +64,17 @@ struct Cluster {
     return started;
   }
 
+  [[nodiscard]] int pairs_that_share_a_unit() const {
+    int pairs = 0;
+    for (std::size_t a = 0; a < seats.size(); ++a) {
+      for (std::size_t b = 0; b < a; ++b) {
+        pairs += (seats[a].units & seats[b].units).any() ? 1 : 0;
+      }
+    }
+    return pairs;
+  }
+
+  std::size_t copies;
   std::vector<recording::Member> members;
   std::vector<Seat> seats;
   Costs costs{};
@@ -93,6 +105,20 @@ TEST(Placement, MovesOnlyTheUnitsOfANodeThatIsDownAndGivesItItsShareBack) {
   EXPECT_GT(cluster.seats[4].units.count(), 15U);
   EXPECT_EQ(cluster.started_since(before), cluster.seats[4].units.count());
   EXPECT_TRUE(cluster.has_each_in_two_zones());
+}
+
+TEST(Placement, KeepsALargeClusterInGroupsThroughALossAndAReturn) {
+  Cluster cluster(24, 3, 3);
+  EXPECT_EQ(cluster.pairs_that_share_a_unit(), 24);  // Of 276.
+  const std::vector<Seat> before = cluster.seats;
+  cluster.seats[10].node.available = false;
+  cluster.plan();
+  for (std::size_t seat = 0; seat < before.size(); ++seat) {
+    EXPECT_LE((cluster.seats[seat].units & ~before[seat].units).count(), 8U);
+  }
+  cluster.seats[10].node.available = true;
+  cluster.plan();
+  EXPECT_LE(cluster.pairs_that_share_a_unit(), 36);
 }
 
 TEST(Placement, GivesANewNodeItsShareOfAnIdleCluster) {
