@@ -20,4 +20,5 @@ Longer ticks had doubled the first row, since checkpoints are counted in ticks. 
 | Results and states of the checkpoint before go 2 s after every live voter has the newest. | A stage that is still catching up from the older one after that starts again from the newer. |
 | Beyond 32 MiB, blocks are kept for 3 s and not 6. | A catch-up on a large load reads more from the stores' disks. It already read what was over 6 s old. |
 
-Together they took the largest node from 715 to 554 MB, side by side, in the same CPU.
+Together they took the largest node from 715 to 554 MB, side by side, in the same CPU. One node alone with all of `nation`, short of processors and so taking in about half, had 620 to 770 MB in use and 865 resident.
+**So the aim is probably still missed, by a tenth or more.** Over half of what is left is the running engine. The largest single holder is still the lanes' results, at about 100 MB, which a checkpoint every 4 s would halve for 0.05 core.
