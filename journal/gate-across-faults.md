@@ -65,7 +65,8 @@ A pack of sizes comes from at most as many faults, which lie side by side, so on
 
 The step of 60 to 110 ms was in the second second. No report had been made yet, so 30,000 Mode A/C plots were unexplained, and each was compared with 500 senders. The senders are now in order of latitude.
 
-Under attack, the search for interference took 12 to 25 ms in one tick of each second. It compared every aircraft with every station, and swept a whole strip of the map for each one's neighbours. Both now use one k-d tree.
+Under attack, the search for interference took 12 to 25 ms in one tick of each second. It compared every aircraft with every station, and swept a whole strip of the map for each one's neighbours. Both now use one k-d tree, which took only a quarter off: building it costs twice what sorting did.
+So among over 3,000 aircraft, jamming is sought 100 ms before the verdict, in a tick of its own. In 45 s of `nation-attacked` the longest steps are then 6 to 10 ms, and four of them 10 to 12, on a machine that was heavily loaded.
 
 ## Three findings against 0.6.0
 

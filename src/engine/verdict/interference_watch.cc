@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "engine/calibration/context.h"
 #include "engine/verdict/adsb_tally.h"
@@ -205,25 +206,40 @@ void InterferenceWatch::carry_on(std::vector<Interference> found, WallTime now) 
   }
 }
 
+void InterferenceWatch::look_for(InterferenceKind kind, const Context& context) {
+  // An attack may strike only stations or only aircraft, or too few of either to count alone.
+  std::vector<Interference> found;
+  std::vector<Witness> aircraft = aircraft_on(kind);
+  const std::vector<Witness> stations = stations_on(kind, context);
+  find_events(kind, aircraft, found);
+  find_events(kind, stations, found);
+  std::erase_if(aircraft, [](const Witness& it) {
+    return it.aircraft->sign && !it.aircraft->has_just_turned();
+  });
+  if (!aircraft.empty() && !stations.empty()) {
+    aircraft.insert(aircraft.end(), stations.begin(), stations.end());
+    find_events(kind, aircraft, found);
+  }
+  carry_on(std::move(found), context.tick().time);
+}
+
+void InterferenceWatch::look_ahead(const Context& context) {
+  constexpr std::size_t kManyAircraft = 3000;
+  if (!looked_ahead_ && aircraft_.rows().size() > kManyAircraft &&
+      Duration{context.tick().time.ns} % 1s >= 900ms) {
+    look_for(kJamming, context);
+    looked_ahead_ = true;
+  }
+}
+
 const std::vector<Interference>& InterferenceWatch::look(const Context& context) {
   const WallTime now = context.tick().time;
   aircraft_.erase_if(
       [now](const Aircraft& each) { return std::chrono::abs(now - each.time) > kAircraftLasts; });
   for (const InterferenceKind kind : kInterferenceKinds) {
-    // An attack may strike only stations or only aircraft, or too few of either to count alone.
-    std::vector<Interference> found;
-    std::vector<Witness> aircraft = aircraft_on(kind);
-    const std::vector<Witness> stations = stations_on(kind, context);
-    find_events(kind, aircraft, found);
-    find_events(kind, stations, found);
-    std::erase_if(aircraft, [](const Witness& it) {
-      return it.aircraft->sign && !it.aircraft->has_just_turned();
-    });
-    if (!aircraft.empty() && !stations.empty()) {
-      aircraft.insert(aircraft.end(), stations.begin(), stations.end());
-      find_events(kind, aircraft, found);
+    if (kind != kJamming || !std::exchange(looked_ahead_, false)) {
+      look_for(kind, context);
     }
-    carry_on(std::move(found), now);
   }
   std::erase_if(events_, [now](const Interference& event) {
     return std::chrono::abs(now - event.seen) > kEventLasts;

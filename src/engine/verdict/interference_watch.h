@@ -21,12 +21,15 @@ class InterferenceWatch {
  public:
   // For every tick.
   void add(const Publication& publication, const AdsbTally& tally);
+  // For every other tick. Among thousands of aircraft the search for one kind takes 5 to 10 ms, so
+  // that for jamming is then made in a tick of its own, shortly before the next look.
+  void look_ahead(const Context& context);
   // Once a second: the events that go on.
   [[nodiscard]] const std::vector<Interference>& look(const Context& context);
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.aircraft_, self.events_, self.numbered_);
+    return std::tie(self.aircraft_, self.events_, self.numbered_, self.looked_ahead_);
   }
 
  private:
@@ -54,11 +57,13 @@ class InterferenceWatch {
                                                  const Context& context) const;
   static void find_events(InterferenceKind kind, std::span<const Witness> witnesses,
                           std::vector<Interference>& found);
+  void look_for(InterferenceKind kind, const Context& context);
   void carry_on(std::vector<Interference> found, WallTime now);
 
   TargetTable<Aircraft> aircraft_;
   std::vector<Interference> events_;
   std::uint32_t numbered_ = 0;
+  bool looked_ahead_ = false;  // Since the last look.
 };
 
 }  // namespace wam::engine

@@ -73,6 +73,26 @@ struct Interfering : ::testing::Test {
   std::vector<Interference> whole;
 };
 
+TEST_F(Interfering, AmongThousandsOfAircraftJammingIsSoughtInATickOfItsOwn) {
+  while (reports.size() < 4000) {
+    Report far = reports[0];
+    far.target.id = static_cast<Address>(reports.size() + 1);
+    far.lat_e6 = -10'000'000 - 1000 * static_cast<std::int32_t>(reports.size());
+    reports.push_back(far);
+  }
+  after(7);
+  set_adsb({1, 2, 11, 12}, AdsbVerdict::kNotHeard);
+  const WallTime ahead = tick.time = tick.time + 925ms;
+  Publication publication{.tick = tick, .reports = reports};
+  judge.step(
+      Context(ideal_parts(std::make_shared<Sites>(std::make_shared<const Network>(network)), tick)),
+      {}, publication);
+  const Verdict verdict = after(1);
+  EXPECT_EQ(verdict.interference.at(0).since, ahead);
+  EXPECT_EQ(verdict.interference.at(0).seen, tick.time);
+  EXPECT_THAT(verdict.interference.at(0).aircraft, ElementsAre(1, 2, 11, 12));
+}
+
 TEST_F(Interfering, NeighboursThatTurnTogetherAreOneEventUntilTheyRecover) {
   for (const auto& [adsb, kind] :
        {std::pair{AdsbVerdict::kFalse, kSpoofing}, {AdsbVerdict::kNotHeard, kJamming}}) {

@@ -177,6 +177,8 @@ void Judge::step(const Context& context, std::span<const LaneOutput> lanes,
     decide(look(context), tick.time);
     publication.verdict = verdict_;
     publication.verdict->interference = interference_.look(context);
+  } else {
+    interference_.look_ahead(context);
   }
 }
 
