@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <iterator>
+#include <span>
 #include <vector>
 
 namespace wam::engine {
@@ -14,25 +14,29 @@ namespace wam::engine {
 // within `window_m`.
 template <class Clues, class Clue>
 void list_clustered(const Clues& all, double window_m, int fewest, std::vector<Clue>& clustered) {
-  thread_local std::array<std::uint16_t, 4096> bins{};  // All zero between calls.
-  const auto bin = [per_m = 1 / window_m, &counts = bins](const Clue& clue,
-                                                          int beside) -> std::uint16_t& {
+  constexpr std::size_t kBins = 4096;
+  thread_local std::array<std::uint16_t, kBins> all_counts{};  // All zero between calls.
+  thread_local std::vector<std::uint16_t> all_bins;
+  all_bins.resize(std::max(all_bins.size(), all.size()));
+  const std::span bins(all_bins.data(), all.size());
+  std::uint16_t* const counts = all_counts.data();
+  const double per_m = 1 / window_m;
+  for (std::size_t i = 0; i < all.size(); ++i) {
     constexpr double kPositive = 1 << 30;
-    const auto number = static_cast<std::int64_t>(clue.sent_m * per_m + kPositive);
-    return counts[static_cast<std::size_t>(number + beside) % counts.size()];
-  };
+    bins[i] =
+        static_cast<std::size_t>(static_cast<std::int64_t>(all[i].sent_m * per_m + kPositive)) %
+        kBins;
+    ++counts[bins[i]];
+  }
   clustered.clear();
-  int most = 0;
-  for (const Clue& clue : all) {
-    most = std::max(most, ++bin(clue, 0) + std::max(bin(clue, -1), bin(clue, 1)));
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    const std::size_t bin = bins[i];
+    if (counts[bin] + std::max(counts[(bin - 1) % kBins], counts[(bin + 1) % kBins]) >= fewest) {
+      clustered.push_back(all[i]);
+    }
   }
-  if (most >= fewest) {
-    std::ranges::copy_if(all, std::back_inserter(clustered), [&](const Clue& clue) {
-      return bin(clue, 0) + std::max(bin(clue, -1), bin(clue, 1)) >= fewest;
-    });
-  }
-  for (const Clue& clue : all) {
-    bin(clue, 0) = 0;
+  for (const std::size_t bin : bins) {
+    counts[bin] = 0;
   }
   std::ranges::sort(clustered, [](const Clue& a, const Clue& b) { return a < b; });
 }

@@ -150,6 +150,9 @@ void LeftoverLog::read(serial::Reader& reader) {
   reader.get(saved);
   auto next_recalled = recalled.begin();
   for (const Page& page : pages_) {
+    if (page.opened.ns < 0) {
+      reader.fail();
+    }
     for (std::uint32_t left = page.size; left > 0 && reader.ok(); --left) {
       make_room(1);
       if (next_recalled != recalled.end() && *next_recalled == size()) {

@@ -69,8 +69,8 @@ TEST(FirstArrivals, PlaceAReplyAtAnyHeightUnlessOneIsOfAnother) {
 }
 
 TEST(FirstArrivals, PlaceNothingBeyondTheRadioHorizon) {
-  EXPECT_TRUE(placed(to_ecef(test_sky::place(560, 0, 19'000))));
-  EXPECT_FALSE(placed(to_ecef(test_sky::place(700, 0, 30'000))));
+  EXPECT_TRUE(placed(to_ecef(test_sky::place(600, 0, 18'000))));
+  EXPECT_FALSE(placed(to_ecef(test_sky::place(680, 0, 18'000))));
 }
 
 TEST(Sieve, PlotsEachCodeOnceASecondAndLeavesNothingOver) {

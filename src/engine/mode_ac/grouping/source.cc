@@ -46,9 +46,13 @@ std::span<Implied> implied_by(const Burst& burst, std::span<const StationIndex> 
     next->ear = ear;
     next += static_cast<std::size_t>(last != Burst::kNowhere);
   }
+  std::array<double, Source::kMostEars> paths_m;
+  for (const Implied& one : std::span(first, next)) {
+    paths_m[one.ear] = (burst.station_of(one.place) - position).norm() * slowness;
+  }
   for (Implied* one = first; one != next; ++one) {
     const std::uint32_t place = one->place;
-    one->sent_m = burst.at_m(place) - (burst.station_of(place) - position).norm() * slowness;
+    one->sent_m = burst.at_m(place) - paths_m[one->ear];
     next->place = burst.before(place);
     next->ear = one->ear;
     next += static_cast<std::size_t>(burst.before(place) != Burst::kNowhere);

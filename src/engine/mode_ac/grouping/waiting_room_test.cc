@@ -66,6 +66,13 @@ class Room : public testing::Test {
   std::vector<Leftover> calibrated;
 };
 
+TEST(Waiting, KeepsAllOfASignalThatItsNoiseDependsOn) {
+  for (std::int16_t signal = -9000; signal < 1000; ++signal) {
+    const Waiting waiting = Waiting::of({.signal_centi_dbfs = signal}, UINT16_MAX, {}, {});
+    ASSERT_EQ(NoiseBySignal::band_of(waiting.signal_centi_dbfs()), NoiseBySignal::band_of(signal));
+  }
+}
+
 TEST_F(Room, DividesByCodeAndByGapsAndSortsByTime) {
   hear(1, 07000, 10300us);
   hear(2, 01200, 10200us);
