@@ -17,8 +17,10 @@ All runs had a connection for each station, on a virtual machine with two to thr
 | etcd, console and gauge | 0.06 | 0.07 | | |
 | **all** | **1.54** | **1.23** | | |
 
-No function has 3% of an own thread. In each tick it waits for events 35 times, writes 15 packets and reads 14, and each time its code and data have left the cache. That, and not the work, is the distance from the limit:
-the same TLS record that costs well under a microsecond in a loop costs 7 at each end here.
+No function has 3% of an own thread. In each tick it waits for events 35 times, writes 15 packets and reads 14, and I take it that each time its code and data have left the cache:
+a small TLS record costs 7 µs at each end, of which the cipher needs 0.2. The machine has no counters that could confirm it.
+
+With the engine's gains of the same day and no profiler, a later pair took 1.02 cores for 1.54. **That is 0.66, and the aim is missed.** Its median age was 131 ms for 102.
 
 The engine is 1.4 times dearer in a node than in replay. Of the 0.19 core, sleeping and waking are 0.03, encoding results 0.02, and the allocator 0.01. The rest is the same functions running slower, which I take for cold caches. No thread spins.
 
@@ -32,7 +34,7 @@ The engine is 1.4 times dearer in a node than in replay. Of the 0.19 core, sleep
 | [Half the keep-alives](groups-of-three.md#groups-save-no-messages) | By count, a tenth of a large cluster's packets. Not timed. | yes |
 | Ticks of 75 ms | 0.91 and 0.90, for 28 ms of median age | No. That passes 150 ms. |
 | A thread for each 10 ms of a step, and not each 2.5 | 0.97 and 0.98, of which half was the fits' noise | No. It would lengthen a large load's ticks. |
-| Huge pages | 0.95 and 0.92, the second against a run under the profiler. An eighth of the page faults, and up to 13% more memory. | No. Asking for them makes a fault wait for compaction, which a machine with free memory cannot show. |
+| Huge pages | 0.94 and 0.92, the second against a run under the profiler. An eighth of the page faults, and up to 13% more memory. | No. Asking for them makes a fault wait for compaction, which a machine with free memory cannot show. |
 
 ## Weighed, and not built
 
@@ -47,3 +49,8 @@ The engine is 1.4 times dearer in a node than in replay. Of the 0.19 core, sleep
 
 `continent` on 24 nodes could not be measured: with five cores to be had, its handshakes never ended. The peak's traffic on twelve nodes took 2.5 cores, half of it in the own threads.
 Each of 24 nodes also calibrates all 2,200 clocks and loads every fit, which no change here touches.
+
+## One save is still in the reports' way
+
+On separate machines with `nation-attacked`, the calibrator's save usually took 10 to 45 ms. At tick 640, 32 s after a cold start, it took 94 to 249 ms on all six nodes of two runs, and up to 152 at the next two.
+Every node saves in the same tick, and neither its next tick nor the publisher goes on meanwhile, so a third copy hides nothing. My guess is the evidence and findings of the first fits, which are encoded then. It is not traced.

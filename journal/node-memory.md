@@ -4,7 +4,7 @@
 
 jemalloc's own profile (`MALLOC_CONF=prof:true,lg_prof_interval:30`) and its statistics found several. A node of three with a quarter of `nation-attacked`, which has the whole corridor, had 430 to 620 MB in use and up to 815 MB resident.
 
-| holder | MB, just after a checkpoint | at its worst |
+| holder | MB, just after a checkpoint | at its worst, by count |
 |---|---|---|
 | the units' results, kept since the checkpoint before the newest | 110 | twice that, just before the next |
 | saved states, of two checkpoints | 65 | half as much again while one is fetched |
@@ -21,4 +21,4 @@ Longer ticks had doubled the first row, since checkpoints are counted in ticks. 
 | Beyond 32 MiB, blocks are kept for 3 s and not 6. | A catch-up on a large load reads more from the stores' disks. It already read what was over 6 s old. |
 
 Together they took the largest node from 715 to 554 MB, side by side, in the same CPU. One node alone with all of `nation`, short of processors and so taking in about half, had 620 to 770 MB in use and 865 resident.
-**So the aim is probably still missed, by a tenth or more.** Over half of what is left is the running engine. The largest single holder is still the lanes' results, at about 100 MB, which a checkpoint every 4 s would halve for 0.05 core.
+**So the aim is probably still missed, by a tenth or more.** A node of a cluster was not measured at full load. Over half of what is left is the running engine. The largest single holder is still the lanes' results, at about 100 MB, which a checkpoint every 4 s would halve for 0.05 core.
