@@ -1,0 +1,219 @@
+// Networks whose GNSS is jammed or spoofed, judged by the scorer.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <ranges>
+
+#include "engine/calibration/context.h"
+#include "radio/lost_lock.h"
+#include "timed_flight.h"
+
+namespace wam::recording::timed {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(TimeSources, AircraftOverruleGnssThatIsJammedAndThenSpoofed) {
+  const Flight flight(attacked(), 12, 40);
+  const std::vector<Report> reports = run(flight.ticks());
+  expect_delivered(flight.score(reports, sim::kInterfered), 0.97);
+  EXPECT_TRUE(
+      sources_of(reports, flight.start + 20s, flight.start + 30s).contains(TimeSource::kAircraft));
+}
+
+// That share of the network is jammed, and then spoofed.
+Flight spoofed_flight(double share, std::uint64_t seed) {
+  return {attacked() | Settings{{"beacons.share", 1},
+                                {"interference.station_share", share},
+                                {"interference.jam_until_s", 20},
+                                {"interference.spoof_from_s", 20}},
+          seed, 30};
+}
+
+std::set<StationId> named_as(engine::InterferenceKind kind, std::span<const TickOrder> orders) {
+  std::set<StationId> named;
+  auto next = orders.begin();
+  Pipeline pipeline;
+  pipeline.run([&] { return next != orders.end() ? std::optional(*next++) : std::nullopt; },
+               [&](const TickResult& result) {
+                 const auto verdict = result.publication.verdict.value_or(engine::Verdict{});
+                 for (const engine::Interference& event : verdict.interference) {
+                   if (event.kind == kind) {
+                     named.insert(event.stations.begin(), event.stations.end());
+                   }
+                 }
+               },
+               1);
+  return named;
+}
+
+TEST(TimeSources, TheSoundHalfOfANetworkIsNotNamedAsSpoofed) {
+  for (const std::uint64_t seed : {47, 48, 71, 118}) {
+    const Flight flight = spoofed_flight(0.5, seed);
+    EXPECT_THAT(named_as(engine::InterferenceKind::kSpoofing, flight.ticks()),
+                testing::IsSubsetOf(flight.struck))
+        << seed;
+  }
+}
+
+// journal/bugs/sound-half-named-as-spoofed.md
+TEST(KnownBug, TheSpoofedHalfOfANetworkCanGoUnnamed) {
+  std::size_t fewest = 99;
+  for (const std::uint64_t seed : {47, 48, 71}) {
+    const Flight flight = spoofed_flight(0.5, seed);
+    fewest = std::min(fewest, named_as(engine::InterferenceKind::kSpoofing, flight.ticks()).size());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(fewest, 2U), "fewest");
+}
+
+Flight stepped_flight(double share, double adsb_step_m, std::uint64_t seed) {
+  return {all_gnss() | Settings{{"interference.station_share", share},
+                                {"interference.spoof_from_s", 12},
+                                {"interference.spoof_until_s", 30},
+                                {"interference.step_ns", 3000},
+                                {"interference.adsb_step_m", adsb_step_m}},
+          seed, 25};
+}
+
+TEST(TimeSources, SpoofingOfMostStationsIsNotBlamedOnTheOthers) {
+  for (const double adsb_step_m : {0, 600}) {
+    const Flight flight = stepped_flight(0.7, adsb_step_m, 31);
+    const std::set<StationId> named = named_as(engine::InterferenceKind::kSpoofing, flight.ticks());
+    EXPECT_THAT(named, testing::IsSubsetOf(flight.struck));
+    EXPECT_TRUE(adsb_step_m == 0 || named.size() > flight.struck.size() / 2);
+  }
+}
+
+TEST(KnownBug, SpoofingOfAllButACornerIsBlamedOnTheCorner) {
+  const Flight flight = stepped_flight(0.85, 0, 1001);
+  const std::set<StationId> named = named_as(engine::InterferenceKind::kSpoofing, flight.ticks());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(named, testing::IsSubsetOf(flight.struck)), "named");
+}
+
+// Nothing tells that from a whole picture that is shifted.
+TEST(TimeSources, AdsbThatHasAlwaysBeen180MOffDegradesTheVerdict) {
+  for (const double off_m : {0, 180}) {
+    const Flight flight(all_gnss() | Settings{{"traffic.most_adsb_lag_s", 1},
+                                              {"interference.station_share", 1},
+                                              {"interference.spoof_until_s", 30},
+                                              {"interference.adsb_step_m", off_m}},
+                        5, 25);
+    const std::vector<TickOrder> orders = flight.ticks();
+    auto next = orders.begin();
+    engine::Verdict last;
+    Pipeline().run([&] { return next != orders.end() ? std::optional(*next++) : std::nullopt; },
+                   [&](const TickResult& it) { last = it.publication.verdict.value_or(last); }, 1);
+    EXPECT_EQ(last.has(engine::Cause::kAdsbDisagrees), off_m > 0);
+  }
+}
+
+TEST(TimeSources, ASpoofedThirdOfANetworkIsNamed) {
+  for (const std::uint64_t seed : {47, 48, 71}) {
+    const Flight flight = spoofed_flight(0.35, seed);
+    const std::set<StationId> named = named_as(engine::InterferenceKind::kSpoofing, flight.ticks());
+    EXPECT_GT(named.size(), 2U) << seed;
+    EXPECT_THAT(named, testing::IsSubsetOf(flight.struck)) << seed;
+  }
+}
+
+TEST(TimeSources, ASpoofersStepsAreNotNamedAsJamming) {
+  const Flight flight(all_gnss() | Settings{{"beacons.share", 1},
+                                            {"interference.station_share", 0.25},
+                                            {"interference.spoof_from_s", 12},
+                                            {"interference.spoof_until_s", 24},
+                                            {"interference.step_ns", 3000}},
+                      30, 32);
+  const std::vector<TickOrder> orders = flight.ticks();
+  EXPECT_THAT(named_as(engine::InterferenceKind::kJamming, orders), testing::IsEmpty());
+  EXPECT_GT(named_as(engine::InterferenceKind::kSpoofing, orders).size(), 2U);
+}
+
+TEST(TimeSources, BeaconsWaitUntilADragIsOver) {
+  const Flight flight(attacked() | Settings{{"beacons.share", 1}}, 12, 50);
+  const std::vector<Report> reports = run(flight.ticks());
+  expect_delivered(flight.score(reports, sim::kInterfered), 0.97);
+  EXPECT_TRUE(
+      sources_of(reports, flight.start + 27s, flight.start + 30s).contains(TimeSource::kAircraft));
+  EXPECT_THAT(sources_of(reports, flight.start + 47s, flight.start + 50s),
+              ElementsAre(TimeSource::kBeacon));
+}
+
+// The most by which two neighbours' clocks differ from those of `right`, beyond their stated error.
+double unstated_error_ns(const engine::ClockTable& table, const engine::ClockTable& right,
+                         StationTime at) {
+  struct Error {
+    engine::Arrival arrival;
+    double ns;
+  };
+  std::vector<Error> errors;
+  double most_ns = 0;
+  for (const engine::Site& site : table.sites().all()) {
+    const auto calibrated = table.calibrate(site.id, at, -2000);
+    const auto* const arrival = std::get_if<engine::Arrival>(&calibrated);
+    if (arrival == nullptr || right.refuses(arrival->station())) {
+      continue;
+    }
+    const auto ns = static_cast<double>(
+        (arrival->time() - right.rough_time(arrival->station(), at).value()).count());
+    for (const auto& [other, other_ns] : errors) {
+      if (other.island() == arrival->island() &&
+          right.island_of(other.station()) == right.island_of(arrival->station()) &&
+          (table.sites()[other.station()].position_ecef_m - site.position_ecef_m).norm() < 80e3) {
+        most_ns = std::max(most_ns, std::abs(ns - other_ns) - 5 * std::sqrt(arrival->lasting_ns2() +
+                                                                            other.lasting_ns2()));
+      }
+    }
+    errors.push_back({*arrival, ns});
+  }
+  return most_ns;
+}
+
+// Whole cells step back together, so beacons and regions agree two by two, but close no loop.
+TEST(TimeSources, BeaconsThatTakeOverAfterAnAttackStateTheirError) {
+  const Flight flight(all_gnss() | Settings{{"network.area_km2", 260'000},
+                                            {"network.stations", 150},
+                                            {"network.airports", 8},
+                                            {"traffic.aircraft", 400},
+                                            {"traffic.mode_ac_share", 0},
+                                            {"beacons.share", 1},
+                                            {"faults_per_minute.clock_step", 0},
+                                            {"faults_per_minute.reboot", 0},
+                                            {"interference.station_share", 0.45},
+                                            {"interference.spoof_from_s", 6},
+                                            {"interference.spoof_until_s", 14},
+                                            {"interference.drag_ns_per_s", 250}},
+                      3, 28);
+  const std::vector<TickOrder> orders = flight.ticks();
+  std::vector<std::pair<StationTime, engine::ClockTable>> tables;
+  auto next = orders.begin();
+  Pipeline().run([&] { return next != orders.end() ? std::optional(*next++) : std::nullopt; },
+                 [&](const TickResult& result) {
+                   const engine::Tick& tick = result.context.tick();
+                   if (tick.time > flight.start + 16s && tick.time < flight.start + 28s &&
+                       tick.number % 4 == 0) {
+                     tables.emplace_back(StationTime{tick.time.ns}, result.context.clocks());
+                   }
+                 },
+                 1);
+  double most_ns = 0;
+  for (const auto& [at, table] : tables) {
+    most_ns = std::max(most_ns, unstated_error_ns(table, tables.back().second, at));
+  }
+  EXPECT_LT(most_ns, 300);
+}
+
+// Reports fall due before any region can know of the step.
+TEST(TimeSources, FixesThatOneStepMovesDoNotBearEachOtherOut) {
+  const Flight flight(all_gnss() | Settings{{"network.area_km2", 15'000},
+                                            {"network.stations", 10},
+                                            {"interference.station_share", 0.4},
+                                            {"interference.spoof_from_s", 12},
+                                            {"interference.spoof_until_s", 16},
+                                            {"interference.step_ns", 600}},
+                      25, 20);
+  const sim::Tally tally = flight.score(run(flight.ticks()));
+  expect_delivered(tally, 0.95);
+  EXPECT_EQ(tally.inaccurate.value(), 0);
+}
+
+}  // namespace
+}  // namespace wam::recording::timed
