@@ -40,3 +40,5 @@ A constant 5 m² for each station had stood for it, where there are several regi
 | 5 m² | 91.9 to 96.6 | 98.2; 86.5 |
 | In its place, the clocks' error averaged over the evidence's span, in the fit's covariance | 93.4 to 97.8 | 99.2; **83.4** |
 | **In its place, 0.7 of a clock's own variance for 0.45** | 93.4 to 97.6 | 97.9; 86.5 |
+
+One report of `ordinary-day`, seed 1, is then 164 m off. Its track is pulled away for two seconds in every build. 0.6.0 reported it 0.35 s earlier, at 136 m.
