@@ -3,6 +3,7 @@
 import json
 import math
 import random
+import shutil
 from pathlib import Path
 
 KINDS = {  # The chance that a draw has each, and what it is.
@@ -59,3 +60,16 @@ def added_receivers(folder: Path) -> dict[str, str | None]:
     """By id, with the station whose mast each shares, if any."""
     added = json.loads((folder / "scenario.json").read_text()).get("added_receivers", [])
     return {str(each["station"]): str(each.get("beside", "")) or None for each in added}
+
+
+def without_added_receivers(folder: Path) -> Path:
+    """A folder within, which has the same run as the sites' first receivers alone heard it."""
+    added = added_receivers(folder)
+    fewer = folder / "fewer"
+    fewer.mkdir(exist_ok=True)
+    for name in ("beacons.csv", "airports.csv"):
+        shutil.copy(folder / name, fewer)
+    for name in ("stations.csv", "receptions.csv"):
+        with (folder / name).open() as old, (fewer / name).open("w") as new:
+            new.writelines(line for line in old if line[: line.index(",")] not in added)
+    return fewer

@@ -430,10 +430,13 @@ def measure(options: argparse.Namespace, seed: int, way: int) -> Score:
             write_draw(options, draw, folder)
             if way:
                 disturb(folder, way)
-        for key, program in (("new", options.wam), ("old", options.against)):
+        runs = {"new": (options.wam, folder), "old": (options.against, folder)}
+        if options.against_fewer:
+            runs["old"] = (options.wam, odd_builds.without_added_receivers(folder))
+        for key, (program, heard) in runs.items():
             if program:
                 reports = folder / f"{key}.jsonl"
-                harness.run(program, "solve", folder, "--threads", 1, out=reports)
+                harness.run(program, "solve", heard, "--threads", 1, out=reports)
                 figures = harness.score(options.judge, folder, reports)
                 result[key] = {part: figures[part] for part in CLASSES}
                 result[key]["broken"] = [
@@ -559,6 +562,10 @@ def summary(score: Score) -> str:
     )
 
 
+def loses(result: Score) -> bool:
+    return mean([result["new"]], "delivered_pct") < mean([result["old"]], "delivered_pct") - 1
+
+
 def print_results(results: list[Score]) -> None:
     programs = [key for key in ("new", "old") if all(key in result for result in results)]
     harness.print_table(
@@ -582,6 +589,8 @@ def print_results(results: list[Score]) -> None:
     others = {"under half delivered": is_silent, "under 85% in the ellipse": ellipse_far_too_small}
     for name, broken in (MISSES | others).items():
         print(f"{name}:", *(result["seed"] for result in results if broken(result["new"])))
+    if "old" in programs:
+        print("over a point less delivered:", *(each["seed"] for each in results if loses(each)))
     if len(results) >= FEWEST_DRAWS_TO_POOL:
         print("ellipses:", "; ".join(ellipse_faults(results)) or "sound")
 
@@ -608,6 +617,9 @@ def main() -> int:
     parser.add_argument("--known", action="store_true", help=f"run the seeds in {KNOWN.name}")
     parser.add_argument("--draws", type=int, default=1000, help="counting up from --seed")
     parser.add_argument("--against", type=Path, help="another program, or its --json file, .jsonl")
+    parser.add_argument(
+        "--against-fewer", action="store_true", help="against each draw less its added receivers"
+    )
     parser.add_argument("--jobs", type=int, default=min(os.cpu_count() or 1, 4), help="at once")
     parser.add_argument("--json", type=Path, help="also write each draw's scores to this file")
     parser.add_argument("--keep", type=Path, help="keep each draw's files here, and use them again")
