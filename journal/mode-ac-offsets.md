@@ -27,6 +27,21 @@ Mode A/C delivered in 150 s from a cold start, with the p95 and the reports over
 **Another aircraft at that level.** The vote of three aircraft was thought to be enough. But six that each had a neighbour 3 km to the east, and sent no Mode C themselves, put corrections of up to 14 µs in force as they crossed one place.
 So a reply now counts only if three of its stations, 2 km apart, are shifted alike (`ModeAcOffsets.OtherAircraftAtTheSameLevelsGiveNone`). A network in which no three stations stamp alike gets no correction.
 
+**Aircraft in circuits.** That was not enough either. Draw 3084000133 has 30 low aircraft, an airfield and a town, and sound stamps. Corrections of up to 975 ns came into force.
+Mode A/C delivery was 46%, for 88% with no corrections, and a hovering aircraft had a second target 160 m away. Half of the votes were of a neighbour's replies.
+Three sensors in one direction are shifted alike by any neighbour, and aircraft that follow each other round a circuit are displaced alike, so three of them agreed.
+
+| rule | largest false correction |
+|---|---|
+| As it was | 975 ns |
+| The three stations must stand 10 km apart, and be half of those that do | 597 ns |
+| One aircraft's votes in a row count once | 975 ns |
+| A vote for no offset clears the pair | 255 ns |
+| **A reply that is not shifted alike, and fits a place as it was stamped, is another aircraft's** | 80 ns |
+
+Two other draws of 30 low skies had false corrections of 63 and 75 ns, and now have none. The rule loses the votes in which a place takes a true offset up: 16 draws with a second make deliver 81.3%, for 81.5%.
+**Wrong guess:** that narrow plots of the town's late receivers spoilt the tracks. Leaving out plots four times coarser than a track's recent ones gained 0.3 point on 35 draws, and was not kept.
+
 **Cost.** Side by side on one core, in milliseconds for each second, with the same bytes out. The calibrator goes from 9.6 to 10.8 at `peak`, and from 45 to 55 at `nation`, which is half a per cent of that engine. Its sample grows by 8% and by up to a half, and its state by 1 to 3%.
 At first `nation` cost 23 more, in sorting the levels ten times a second. They are now kept by station. If the calibrator becomes the limit, the sample could stop wherever all pairs are known and sound, but routing would have to know that.
 

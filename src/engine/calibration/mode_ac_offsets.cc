@@ -25,6 +25,8 @@ constexpr Duration kLevelKept = 800ms;
 // Over the longest frame, by which the stamps of two makes can differ. Radars ask further apart.
 constexpr Duration kWidestOffsets = 150us;
 
+constexpr Duration kAlike = 200ns;
+
 // Of a difference between two stations: four stamps' noise, and the flight for each millisecond.
 constexpr double kNoiseNs = 45;
 constexpr double kFlightNsPerMs = 0.7;
@@ -145,7 +147,6 @@ std::vector<ModeAcOffsets::Shift> ModeAcOffsets::shifts_of(const Reply& reply,
 // at each, unless they stand together.
 bool ModeAcOffsets::has_three_alike(std::span<const Shift> run, const Sites& sites) {
   constexpr float kLeastSpacingM = 2000;
-  constexpr Duration kAlike = 200ns;
   std::vector<Duration> times;
   for (const Shift& shift : run) {
     if (sites.spacing_m(sites.index_of(shift.station).value()) >= kLeastSpacingM) {
@@ -156,6 +157,42 @@ bool ModeAcOffsets::has_three_alike(std::span<const Shift> run, const Sites& sit
     }
   }
   return false;
+}
+
+// Aircraft that follow each other round a circuit are all displaced alike, and so agree on false
+// offsets. But such a reply fits a place of its own, as it was stamped.
+bool ModeAcOffsets::is_from_elsewhere(const Reply& reply, std::span<const Shift> run,
+                                      const ClockTable& table) {
+  constexpr std::size_t kMostSolved = 9;
+  constexpr double kAnyWeatherM = 300;
+  constexpr double kAnyPlaceM = 1e4;
+
+  const Sites& sites = table.sites();
+  std::vector<Shift> widest(run.begin(), run.end());
+  std::ranges::stable_sort(widest, std::greater{}, [&](const Shift& one) {
+    return sites.spacing_m(sites.index_of(one.station).value());
+  });
+  widest.resize(std::min(widest.size(), kMostSolved));
+  const auto [least, most] = std::ranges::minmax(widest, {}, &Shift::time);
+  if (most.time - least.time < kAlike) {
+    return false;
+  }
+  std::vector<Timing> timings;
+  std::optional<NetworkTime> epoch;
+  for (const Shift& shift : widest) {
+    const StationIndex station = sites.index_of(shift.station).value();
+    const auto own =
+        std::ranges::find(reply.arrivals, shift.station, &std::pair<StationId, StationTime>::first);
+    const NetworkTime heard = table.rough_time(station, own->second).value() + shift.time;
+    epoch = epoch.value_or(heard);
+    timings.push_back({sites[station].position_ecef_m, sites[station].height_m,
+                       to_ns(heard - *epoch), square(kNoiseNs)});
+  }
+  const Height level{gillham_altitude_ft(reply.code).value() * kMetresPerFoot, kAnyWeatherM};
+  const auto solved =
+      solve(timings, {.height = level, .worst_sigma_m = kAnyPlaceM, .most_exclusions = 0});
+  const NoFix* const reason = std::get_if<NoFix>(&solved);
+  return reason == nullptr || *reason < NoFix::kInconsistent;
 }
 
 // By the nearest Mode C reply that no other at that level has come close to.
@@ -173,7 +210,7 @@ void ModeAcOffsets::measure(const Reply& reply, const ClockTable& table) {
          std::chrono::abs(run.front().time) > std::chrono::abs(best.front().time))) {
       continue;
     }
-    if (!has_three_alike(run, table.sites())) {
+    if (!has_three_alike(run, table.sites()) || is_from_elsewhere(reply, run, table)) {
       continue;
     }
     std::ranges::sort(run, {}, &Shift::station);

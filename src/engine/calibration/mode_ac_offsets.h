@@ -72,6 +72,8 @@ class ModeAcOffsets {
   [[nodiscard]] std::vector<Shift> shifts_of(const Reply& reply, const ClockTable& table) const;
   [[nodiscard]] Offsets fit(const Sites& sites) const;
   [[nodiscard]] static bool has_three_alike(std::span<const Shift> run, const Sites& sites);
+  [[nodiscard]] static bool is_from_elsewhere(const Reply& reply, std::span<const Shift> run,
+                                              const ClockTable& table);
   void measure(const Reply& reply, const ClockTable& table);
 
   std::vector<std::vector<Level>> levels_;  // By StationIndex, which an edit may have changed.
