@@ -80,6 +80,7 @@ The variance is now multiplied by the square of the number left out, and deliver
 
 **Fewer altitudes on `dense-radio`.** In the first seconds, uncorrected sites put some low aircraft 1.5 km above their altitudes. The check averages fixes as if their errors were all noise, so it remembered that for a minute.
 While an altitude is in doubt, the check's lasting error now turns into noise over 5 s. Reports with an altitude went from 99.58 to 99.74%, for 0.6.0's 99.78. Widening the check once, when the doubt begins, gave only 99.61.
+`nation` is still short, at 99.73% for 99.77. Without Mode A/C, 85 of its reports from the 5th second to the 35th lack an altitude, for 119 with 0.6.0. So the rest is probably in the slots that Mode A/C replies fill.
 The fall to 98.0% on really built networks is no loss of altitudes. One draw of 66 had 18 Mode S reports and now has none, which the mean takes for 0%.
 
 **A later first report.** Of 79 new aircraft on `dense-radio`, 75 are first reported at the same reply as before, and of 84 on `gnss-attack`, 81. The 95th percentile is the fourth slowest.
