@@ -116,4 +116,7 @@ A renamed id that was never shown now begins its probation again (`OnProbation.O
 
 **Wrong guess:** that the track had passed by its sharp place. Raising that limit from 4 to 5.6 m did not bring the second target out.
 
+**The one wrong report of draw 2070010005** is no second target. Two helicopters on 7010 fly 147 m apart, and garble each other. A track passes from one to the other, and its report is 30 m from the second, and 178 m from the first.
+Of six slightly changed runs, 0.6.0 has a wrong report in one, and this release in four. It is the known passing of an id to a wingman, and got no rule.
+
 **A squawk in doubt, or no code at all,** let three more young tracks of `formations` pass probation. [Both now wait](../sums-and-merges.md#what-new-seeds-showed).

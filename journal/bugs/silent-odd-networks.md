@@ -38,7 +38,7 @@ Keeping the reflector as a doubt on its paths gave 27 and 28%. The loss is not w
 ## More receivers
 
 `--against-fewer` runs each draw without its added receivers too. Of 64 draws from 3084000000 with sound stations and shared sites, an airfield or a town, 13 lost over a point, though the mean rose from 76.2 to 80.0%.
-The worst had [false Mode A/C offsets](../mode-ac-offsets.md), and now gains. 3070010004 loses nothing. The others lose up to 12 points, mostly of Mode A/C, and are not traced.
+The worst had [false Mode A/C offsets](../mode-ac-offsets.md), and no longer loses. Nor does 3070010004. The other twelve still lose up to 12 points, mostly of Mode A/C, and are not traced.
 
 ## Tests
 
