@@ -47,7 +47,7 @@ class Snapshots(OnCluster):
         eventually(lambda: len(reports_in(path)) > count + 50, 90)
 
     def start_agents(self):
-        agents = start_agents(WAM, self.folder, self.cluster).values()
+        agents = start_agents([str(WAM), "station"], self.folder, self.cluster).values()
         for agent in agents:
             self.addCleanup(agent.wait)
         for agent in agents:
