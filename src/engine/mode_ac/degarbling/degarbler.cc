@@ -36,6 +36,14 @@ bool enough(std::span<const Gated> gated, const Reading& reading, std::size_t fe
   return views != 0 && reading.allows(gated.front().code);
 }
 
+// A search from there could only leave out several earlier receptions of that reply. That mends one
+// of few stations, which may have begun with a stranger's.
+bool is_deep_in(const ReplyHypothesis& reply, Pool::Place place) {
+  constexpr std::size_t kMany = 8;
+  constexpr std::size_t kMostStrangers = 3;
+  return reply.members.size() >= kMany && contains(reply.places().subspan(kMostStrangers), place);
+}
+
 }  // namespace
 
 Group group_of(const ReplyHypothesis& reply, const Pool& pool) {
@@ -58,7 +66,8 @@ bool Degarbler::aim(const SearchGate& gate, const DetectionRates& rates) {
 std::span<const ReplyHypothesis> Degarbler::find(const SearchGate& gate,
                                                  const DetectionRates& rates) {
   if (aim(gate, rates)) {
-    search({gate.from, gate.to}, gate);
+    list({gate.from, gate.to}, clustered_[0]);
+    search({gate.from, gate.to}, clustered_[0], gate);
   }
   return replies_;
 }
@@ -88,7 +97,8 @@ std::span<const ReplyHypothesis> Degarbler::find_answers(const SearchGate& gate,
   std::array<std::size_t, kMostPulses> signs{};
   for (std::size_t i = 0; i < pulses.size(); ++i) {
     spans.at(i) = span_of(pulses[i], gate);
-    signs.at(i) = pulses.size() > 1 ? gated_.list(spans.at(i).from, spans.at(i).to) : gate.fewest;
+    list(spans.at(i), clustered_.at(i));
+    signs.at(i) = clustered_.at(i).size();
   }
   // Radars ask for the squawk and the altitude in turn, so the next pulse should be of the other.
   std::optional<std::size_t> last_sure;
@@ -102,7 +112,7 @@ std::span<const ReplyHypothesis> Degarbler::find_answers(const SearchGate& gate,
       break;
     }
     const std::size_t before = replies_.size();
-    search(spans.at(best), gate);
+    search(spans.at(best), clustered_.at(best), gate);
     if (replies_.size() > before && replies_.back().odds > kSureOdds) {
       last_sure = best;
       --wanted;
@@ -112,12 +122,16 @@ std::span<const ReplyHypothesis> Degarbler::find_answers(const SearchGate& gate,
   return replies_;
 }
 
-void Degarbler::search(const Span& span, const SearchGate& gate) {
+void Degarbler::list(const Span& span, std::vector<Gated>& clustered) {
+  budget_ -= kGatedCost * static_cast<std::int64_t>(gated_.list(span.from, span.to, clustered));
+}
+
+void Degarbler::search(const Span& span, std::vector<Gated>& clustered, const SearchGate& gate) {
   const std::size_t before = replies_.size();
-  const auto count = static_cast<std::int64_t>(gated_.list(span.from, span.to));
-  budget_ -= kGatedCost * static_cast<std::int64_t>(gated_.count()) + kClusteredCost * count;
+  budget_ -= kClusteredCost * std::ssize(clustered);
   const double window_m = gated_.window_m();
-  const std::span<const Gated> clustered = gated_.sort_clustered();
+  sort_by_send_time(clustered);
+  readings_.clear();
   std::size_t end = 0;
   for (std::size_t first = 0; first + gate.fewest <= clustered.size() && !spent(); ++first) {
     const auto is_within = [&](std::size_t i) {
@@ -134,8 +148,15 @@ void Degarbler::search(const Span& span, const SearchGate& gate) {
     if (sent < span.from || sent >= span.to) {
       continue;
     }
-    const auto cluster = clustered.subspan(first, std::min(end - first, kMostCues));
-    for (const Reading& reading : gated_.readings()) {
+    if (replies_.size() > before &&
+        is_deep_in(replies_.back(), gated_.place_of(clustered[first]))) {
+      continue;
+    }
+    if (readings_.empty()) {
+      readings_ = gated_.readings(span.from, span.to);
+    }
+    const auto cluster = std::span(clustered).subspan(first, std::min(end - first, kMostCues));
+    for (const Reading& reading : readings_) {
       if (enough(cluster, reading, gate.fewest)) {
         examine(cluster, reading, span, gate);
       }
@@ -190,9 +211,8 @@ void Degarbler::examine(std::span<const Gated> gated, const Reading& reading, co
 void Degarbler::add_nearby(ReplyHypothesis& reply, const SearchGate& gate) {
   const double window_m = gated_.window_m();
   const auto code_of = [](const std::optional<ExpectedCode>& one) { return one ? one->code : -1; };
-  const Reading& reading =
-      *std::ranges::find(gated_.readings(), code_of(reply.code),
-                         [&](const Reading& one) { return code_of(one.code); });
+  const Reading& reading = *std::ranges::find(
+      readings_, code_of(reply.code), [&](const Reading& one) { return code_of(one.code); });
   const double sent_m =
       static_cast<double>((reply.sent - gate.middle()).count()) * kLightMetresPerNs;
   for (const Gated& one : gated_.near(sent_m + window_m / 2, window_m + kCueSlackM)) {

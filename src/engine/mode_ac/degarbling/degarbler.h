@@ -5,6 +5,7 @@
 // agree. A hypothesis carries the odds that it is such a reply, against the clutter around it.
 #pragma once
 
+#include <array>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <optional>
@@ -74,7 +75,8 @@ class Degarbler {
 
   [[nodiscard]] static Span span_of(const Interrogation& pulse, const SearchGate& gate);
   [[nodiscard]] bool aim(const SearchGate& gate, const DetectionRates& rates);
-  void search(const Span& span, const SearchGate& gate);
+  void list(const Span& span, std::vector<Gated>& clustered);
+  void search(const Span& span, std::vector<Gated>& clustered, const SearchGate& gate);
   void examine(std::span<const Gated> gated, const Reading& reading, const Span& span,
                const SearchGate& gate);
   void add_nearby(ReplyHypothesis& reply, const SearchGate& gate);
@@ -83,6 +85,8 @@ class Degarbler {
   const Context& context_;
   std::int64_t& budget_;
   GatedReceptions gated_;
+  std::array<std::vector<Gated>, kMostPulses> clustered_;  // By pulse.
+  GatedReceptions::Readings readings_;  // Of the span that is being searched. Empty until needed.
   std::vector<ReplyHypothesis> replies_;
 };
 

@@ -37,9 +37,9 @@ class FreeReceptions {
   // `skipped`, which rise, are left out.
   void cover(NetworkTime from, NetworkTime to, std::span<const NetworkTime> skipped);
 
-  [[nodiscard]] bool has(StationIndex station) const { return slots_[station] != 0; }
+  [[nodiscard]] bool is_empty() const { return ears_.empty(); }
   [[nodiscard]] const Ear& ear(StationIndex station) {
-    return has(station) ? ears_[slots_[station] - 1] : add(station);
+    return slots_[station] != 0 ? ears_[slots_[station] - 1] : add(station);
   }
 
   [[nodiscard]] NetworkTime epoch() const { return from_; }

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "engine/mode_ac/degarbling/code_reading.h"
 #include "engine/mode_ac/degarbling/pair.h"
@@ -30,8 +31,8 @@ constexpr double kPathSigmaM = 2;
 constexpr auto kLongestPathM = static_cast<float>(light_m(kLongestFlight));
 
 // No station is taken to be surer than this to hear a reply, or to miss it.
-constexpr double kLeastShare = 0.05;
-constexpr double kMostShare = 0.75;
+constexpr float kLeastShare = 0.05F;
+constexpr float kMostShare = 0.75F;
 
 // Send times are counted into bins, round and round. Too few would make strangers seem to agree,
 // and too many would not stay in the processor's cache.
@@ -84,42 +85,52 @@ bool GatedReceptions::aim(const SearchGate& gate, const DetectionRates& rates) {
 
 // Of the stations that have heard something, those on the same time scale as the keenest.
 void GatedReceptions::list_views(const DetectionRates& rates) {
-  boost::container::static_vector<std::pair<StationIndex, float>, DetectionRates::kMost> known;
-  boost::container::static_vector<StationIndex, DetectionRates::kMost> unseen;
+  // In a quiet tile a track's stations have left the cache since it last looked.
+  if (free_.is_empty()) {
+    prefetch_stations(rates);
+  }
+  ByView<IslandId> islands;
+  double unheard = 1;
+  std::size_t count = 0;
+  bool mixed = false;
   for (const DetectionRates::Rate& rate : rates.all()) {
     if (const std::optional<StationIndex> station = context_.sites().index_of(rate.station)) {
-      known.emplace_back(*station,
-                         std::min<float>(std::max<float>(rate.share, kLeastShare), kMostShare));
-      // In a quiet tile a track's stations have left the cache since it last looked.
-      if (!free_.has(*station)) {
-        pool_.prefetch_station(unseen.emplace_back(*station));
-        context_.clocks().prefetch_station(rate.station);
-      }
-    }
-  }
-  for (const StationIndex station : unseen) {
-    pool_.prefetch_newest(station);
-  }
-  double unheard = 1;
-  float keenest = 0;
-  IslandId island = 0;
-  for (const auto& [station, share] : known) {
-    const FreeReceptions::Ear& ear = free_.ear(station);
-    unheard *= ear.usable ? 1 - share : 1;
-    if (ear.has_heard() && share > keenest) {
-      keenest = share;
-      island = ear.island;
+      const FreeReceptions::Ear& ear = free_.ear(*station);
+      const float share = std::min(std::max(rate.share, kLeastShare), kMostShare);
+      unheard *= ear.usable ? 1 - share : 1;
+      stations_[count] = *station;
+      shares_[count] = share;
+      lists_[count] = ear.list;
+      islands[count] = ear.island;
+      mixed |= ear.has_heard() && ear.island != islands[0];
+      count += static_cast<std::size_t>(ear.has_heard());
     }
   }
   unheard_ = unheard;
-  view_count_ = 0;
-  for (const auto& [station, share] : known) {
-    if (const FreeReceptions::Ear& ear = free_.ear(station);
-        ear.has_heard() && ear.island == island) {
-      stations_[view_count_] = station;
-      shares_[view_count_] = share;
-      lists_[view_count_++] = ear.list;
+  view_count_ = count;
+  if (mixed) {
+    const IslandId keenest =
+        islands[std::max_element(shares_.begin(), shares_.begin() + count) - shares_.begin()];
+    view_count_ = 0;
+    for (std::size_t i = 0; i < count; ++i) {
+      stations_[view_count_] = stations_[i];
+      shares_[view_count_] = shares_[i];
+      lists_[view_count_] = lists_[i];
+      view_count_ += static_cast<std::size_t>(islands[i] == keenest);
     }
+  }
+}
+
+void GatedReceptions::prefetch_stations(const DetectionRates& rates) const {
+  boost::container::static_vector<StationIndex, DetectionRates::kMost> stations;
+  for (const DetectionRates::Rate& rate : rates.all()) {
+    if (const std::optional<StationIndex> station = context_.sites().index_of(rate.station)) {
+      pool_.prefetch_station(stations.emplace_back(*station));
+      context_.clocks().prefetch_station(rate.station);
+    }
+  }
+  for (const StationIndex station : stations) {
+    pool_.prefetch_newest(station);
   }
 }
 
@@ -130,6 +141,7 @@ void GatedReceptions::list_views(const DetectionRates& rates) {
   axes_ = east_north_up(vertical);
   const Eigen::Matrix3f axes = axes_.cast<float>();
   const Eigen::Vector3f per_light = (gate.velocity_m_per_s * (1 / light_m(1s))).cast<float>();
+  most_doppler_ = per_light.norm();
   const Air air = context_.air();
   const auto trace_m2 = static_cast<float>(gate.covariance_m2.trace());
 
@@ -178,6 +190,10 @@ void GatedReceptions::list_views(const DetectionRates& rates) {
     const Quad path_m = range_m + (range_m * slowed + quad_at(paths_m_, i));
     store(path_m < kLongestPathM ? path_m : kLongestPathM, paths_m_, i);
   }
+  for (std::size_t i = 0; i < view_count_; ++i) {
+    flights_ns_[i] =
+        static_cast<std::int32_t>(paths_m_[i] * static_cast<float>(1 / kLightMetresPerNs));
+  }
 }
 
 void GatedReceptions::set_window() {
@@ -215,38 +231,50 @@ GatedReceptions::Places GatedReceptions::first_from(NetworkTime heard) const {
   return places;
 }
 
-GatedReceptions::Places GatedReceptions::first_sent_from(double sent_m) const {
-  const auto rough_m = static_cast<float>(sent_m);
-  const std::int32_t sent_ns = whole_ns((sent_m - epoch_m_) * (1 / kLightMetresPerNs));
+// With the slack of the aircraft's flight since the gate's middle, towards a station or away.
+std::int32_t GatedReceptions::bound_ns(double sent_m, int side) const {
+  const double flown_m = std::abs(sent_m) * most_doppler_;
+  return whole_ns((sent_m + side * flown_m - epoch_m_) * (1 / kLightMetresPerNs));
+}
+
+GatedReceptions::Places GatedReceptions::first_sent_from(std::int32_t sent_ns) const {
   Places places;
   for (std::size_t i = 0; i < view_count_; ++i) {
-    const float flight_ns =
-        (paths_m_[i] - rough_m * dopplers_[i]) * static_cast<float>(1 / kLightMetresPerNs);
-    places[i] = free_.first_from(lists_[i], sent_ns + static_cast<std::int32_t>(flight_ns));
+    places[i] = free_.first_from(lists_[i], sent_ns + flights_ns_[i]);
   }
   return places;
 }
 
 // The gate's four codes are tested side by side, in one word.
-std::size_t GatedReceptions::list(NetworkTime from, NetworkTime to) {
+std::size_t GatedReceptions::list(NetworkTime from, NetworkTime to, std::vector<Gated>& clustered) {
   constexpr std::uint64_t kEach = 0x0001'0001'0001'0001;
 
   const SearchGate& gate = *gate_;
-  from_ = from;
-  to_ = to;
-  readings_.clear();
-  const Places firsts = first_sent_from(light_m(from - gate.middle()));
-  const Places ends = first_sent_from(light_m(to - gate.middle()) + window_m_);
+  const std::int32_t from_ns = bound_ns(light_m(from - gate.middle()), -1);
+  const std::int32_t to_ns = bound_ns(light_m(to - gate.middle()) + window_m_, 1);
+  const Places firsts = first_sent_from(from_ns);
+  // The answer to one pulse is at most a few receptions further on.
+  Places ends = to - from > kReplyLasts ? first_sent_from(to_ns) : firsts;
+  const std::int32_t* const times_ns = free_.times_ns();
+  for (std::size_t i = 0; i < view_count_; ++i) {
+    const std::int32_t end_ns = to_ns + flights_ns_[i];
+    std::uint32_t end = ends[i];
+    end += static_cast<std::uint32_t>(times_ns[end] < end_ns);
+    while (times_ns[end] < end_ns) {
+      ++end;
+    }
+    ends[i] = end;
+  }
   std::uint64_t sent = 0;
   for (std::size_t i = 0; i < ExpectedCodes::static_capacity; ++i) {
     const bool is_any = gate.other_share != 0 || gate.codes.empty();
     sent = sent << 16 | (is_any ? 0 : gate.codes[std::min(i, gate.codes.size() - 1)].code);
   }
-  list_clustered(firsts, ends, [sent](Code heard) {
+  clustered.clear();
+  return list_clustered(firsts, ends, clustered, [sent](Code heard) {
     const std::uint64_t missing = sent & ~(heard * kEach);
     return ((missing - kEach) & kEach << 15) != 0;
   });
-  return clustered_.size();
 }
 
 // Most receptions imply a send time that no other does. Counting them in bins shows which, for much
@@ -254,7 +282,8 @@ std::size_t GatedReceptions::list(NetworkTime from, NetworkTime to) {
 // three. Its first is the top of a fixed-point product, whose overflow counts round and round.
 // Nothing branches on a code, since that would be mispredicted every other time.
 template <class Test>
-void GatedReceptions::list_clustered(const Places& firsts, const Places& ends, Test may_be_sent) {
+std::size_t GatedReceptions::list_clustered(const Places& firsts, const Places& ends,
+                                            std::vector<Gated>& clustered, Test may_be_sent) const {
   constexpr int kFractionBits = 40;
   constexpr std::uint32_t kThree = 0x010101;
   constexpr std::uint32_t kTopBits = 0x80 * kThree;
@@ -266,17 +295,18 @@ void GatedReceptions::list_clustered(const Places& firsts, const Places& ends, T
   thread_local std::array<std::uint8_t, kMostBins + sizeof kThree> counts{};  // Zero between calls.
   thread_local std::vector<Mark> room;
 
-  clustered_.clear();
-  count_ = 0;
+  std::size_t listed = 0;
+  std::uint32_t heard = 0;  // A bit for each view with any.
   for (std::size_t view = 0; view < view_count_; ++view) {
-    count_ += ends[view] - std::min(firsts[view], ends[view]);
+    listed += ends[view] - std::min(firsts[view], ends[view]);
+    heard |= static_cast<std::uint32_t>(firsts[view] < ends[view]) << view;
   }
-  if (count_ < gate_->fewest) {
-    return;
+  if (std::cmp_less(std::popcount(heard), gate_->fewest)) {
+    return listed;
   }
-  room.resize(std::max(room.size(), count_));
+  room.resize(std::max(room.size(), listed));
   const std::size_t bin_count =
-      std::clamp(std::bit_ceil(kBinsForReception * count_), kFewestBins, kMostBins);
+      std::clamp(std::bit_ceil(kBinsForReception * listed), kFewestBins, kMostBins);
   const double scale = 2 / window_m_ * static_cast<double>(std::uint64_t{1} << kFractionBits);
   const auto fixed = [scale](double way_m) {
     return static_cast<std::uint64_t>(static_cast<std::int64_t>(way_m * scale));
@@ -288,7 +318,8 @@ void GatedReceptions::list_clustered(const Places& firsts, const Places& ends, T
   Mark* const marks = room.data();
   Mark* next = marks;
   std::uint32_t any = 0;
-  for (std::size_t view = 0, count = view_count_; view < count; ++view) {
+  for (; heard != 0; heard &= heard - 1) {
+    const int view = std::countr_zero(heard);
     const double doppler = dopplers_[view];
     const std::uint64_t per_ns = fixed(kLightMetresPerNs * (1 + doppler));
     const std::uint64_t start = fixed(epoch_m_ * doppler - paths_m_[view]);
@@ -315,15 +346,11 @@ void GatedReceptions::list_clustered(const Places& firsts, const Places& ends, T
       kept += static_cast<std::size_t>(((three + enough_sets_top) & kTopBits) != 0);
     }
     for (const Mark mark : std::span(marks, kept)) {
-      clustered_.push_back(gated_at(mark.view, mark.place));
+      clustered.push_back(gated_at(mark.view, mark.place));
     }
   }
   std::fill_n(bins, bin_count + sizeof kThree, 0);
-}
-
-std::span<const Gated> GatedReceptions::sort_clustered() {
-  sort_by_send_time(clustered_);
-  return clustered_;
+  return listed;
 }
 
 inline Gated GatedReceptions::gated_at(std::size_t view, std::uint32_t place) const {
@@ -335,7 +362,7 @@ inline Gated GatedReceptions::gated_at(std::size_t view, std::uint32_t place) co
 boost::container::static_vector<Gated, 2 * kMostCues> GatedReceptions::near(double sent_m,
                                                                             double within_m) const {
   boost::container::static_vector<Gated, 2 * kMostCues> found;
-  const Places firsts = first_sent_from(sent_m - within_m);
+  const Places firsts = first_sent_from(bound_ns(sent_m - within_m, -1));
   for (std::size_t view = 0; view < view_count_; ++view) {
     for (std::uint32_t place = firsts[view]; found.size() < 2 * kMostCues; ++place) {
       const Gated one = gated_at(view, place);
@@ -349,18 +376,15 @@ boost::container::static_vector<Gated, 2 * kMostCues> GatedReceptions::near(doub
 }
 
 // Among few receptions, what is supposed of any code outweighs what is counted.
-std::span<const Reading> GatedReceptions::readings() {
+GatedReceptions::Readings GatedReceptions::readings(NetworkTime from, NetworkTime to) const {
   constexpr double kPriorReceptions = 30;
   constexpr double kPriorIntact = 0.6;
   constexpr double kPriorGarbled = 3;
   constexpr std::uint32_t kMostCounted = 256;  // Of one station.
   constexpr Codes kLanes{0, 1, 2, 3, 4, 5, 6, 7};
 
-  if (!readings_.empty()) {
-    return {readings_.data(), readings_.size()};
-  }
-  const Places firsts = first_from(from_);
-  const Places ends = first_from(to_ + kLongestFlight);
+  const Places firsts = first_from(from);
+  const Places ends = first_from(to + kLongestFlight);
   std::array<Codes, ExpectedCodes::static_capacity> sent{};
   for (std::size_t i = 0; i < gate_->codes.size(); ++i) {
     sent[i] += static_cast<std::int16_t>(gate_->codes[i].code);
@@ -382,14 +406,15 @@ std::span<const Reading> GatedReceptions::readings() {
       }
     }
   }
+  Readings found;
   for (std::size_t i = 0; i < gate_->codes.size(); ++i) {
-    readings_.push_back({gate_->codes[i], kModeShare, (total(intact[i]) + kPriorIntact) / free,
-                         (total(held[i] - intact[i]) + kPriorGarbled) / free});
+    found.push_back({gate_->codes[i], kModeShare, (total(intact[i]) + kPriorIntact) / free,
+                     (total(held[i] - intact[i]) + kPriorGarbled) / free});
   }
   if (gate_->other_share > 0) {
-    readings_.push_back({.share = gate_->other_share});
+    found.push_back({.share = gate_->other_share});
   }
-  return {readings_.data(), readings_.size()};
+  return found;
 }
 
 int GatedReceptions::overlaps(const Gated& one) const {

@@ -29,6 +29,8 @@ struct Reading {
 
 class GatedReceptions {
  public:
+  using Readings = boost::container::static_vector<Reading, ExpectedCodes::static_capacity + 1>;
+
   // Nothing may be added to `pool` or claimed while it lives.
   GatedReceptions(const Pool& pool, const Context& context)
       : pool_(pool), context_(context), free_(pool, context) {}
@@ -36,17 +38,15 @@ class GatedReceptions {
   // Forgets the last gate. False if too few stations have heard anything. Send times are then
   // reckoned from the gate's middle. The rest needs `gate` to last.
   bool aim(const SearchGate& gate, const DetectionRates& rates);
-  // Takes the receptions of replies sent from `from` until `to`, within the gate's span. Returns
-  // how many of them may be among the gate's fewest within a window.
-  std::size_t list(NetworkTime from, NetworkTime to);
+  // Of the receptions of replies sent from `from` until `to`, within the gate's span, gives those
+  // that may be among the gate's fewest within a window. Returns how many it went through.
+  std::size_t list(NetworkTime from, NetworkTime to, std::vector<Gated>& clustered);
 
-  [[nodiscard]] std::size_t count() const { return count_; }  // Of all that were listed.
-  [[nodiscard]] std::span<const Gated> sort_clustered();
   [[nodiscard]] boost::container::static_vector<Gated, 2 * kMostCues> near(double sent_m,
                                                                            double within_m) const;
   // The implied send times of one reply seldom lie farther apart than this.
   [[nodiscard]] double window_m() const { return window_m_; }
-  [[nodiscard]] std::span<const Reading> readings();
+  [[nodiscard]] Readings readings(NetworkTime from, NetworkTime to) const;
 
   [[nodiscard]] Pool::Place place_of(const Gated& one) const {
     return {stations_[one.view], free_.rows()[one.place]};
@@ -62,12 +62,15 @@ class GatedReceptions {
   using Places = ByView<std::uint32_t>;
 
   void list_views(const DetectionRates& rates);
+  void prefetch_stations(const DetectionRates& rates) const;
   void face();
   void set_window();
   [[nodiscard]] Places first_from(NetworkTime heard) const;
-  [[nodiscard]] Places first_sent_from(double sent_m) const;
+  [[nodiscard]] std::int32_t bound_ns(double sent_m, int side) const;
+  [[nodiscard]] Places first_sent_from(std::int32_t sent_ns) const;
   template <class Test>
-  void list_clustered(const Places& firsts, const Places& ends, Test may_be_sent);
+  std::size_t list_clustered(const Places& firsts, const Places& ends,
+                             std::vector<Gated>& clustered, Test may_be_sent) const;
   [[nodiscard]] Gated gated_at(std::size_t view, std::uint32_t place) const;
   [[nodiscard]] int overlaps(const Gated& one) const;
   [[nodiscard]] double worth(const Gated& one, const Reading& reading, int overlaps) const;
@@ -86,18 +89,13 @@ class GatedReceptions {
   std::array<ByView<float>, 3> directions_{};  // As in Cue.
   ByView<float> variances_m2_{};               // Besides that of a reception.
   ByView<float> paths_m_{};
+  ByView<std::int32_t> flights_ns_{};
   ByView<float> dopplers_{};  // Less 1.
   double unheard_ = 1;        // The chance that no station hears a reply.
   Eigen::Matrix3d axes_ = Eigen::Matrix3d::Identity();
+  double most_doppler_ = 0;
   double window_m_ = 0;
   double epoch_m_ = 0;  // From the gate's middle to the epoch of the free receptions.
-
-  // Of the last list.
-  NetworkTime from_;
-  NetworkTime to_;
-  std::size_t count_ = 0;
-  std::vector<Gated> clustered_;
-  boost::container::static_vector<Reading, ExpectedCodes::static_capacity + 1> readings_;
 };
 
 }  // namespace wam::engine

@@ -32,6 +32,8 @@ constexpr double kLeastOdds = 0.1;
 constexpr Duration kOldestContest = 3s;
 constexpr double kLeastProbability = 0.02;
 constexpr double kCompanionM = 400;
+// In a crowd's beam, a new track that is placed no better is as any unknown aircraft.
+constexpr double kLostM = 300;
 // That an aircraft which nobody tracks flies or stands beside a Mode S one. Without this, a sudden
 // turn of the Mode S aircraft would explain its replies better (journal/wrong-codes.md).
 constexpr double kModeSWingmanChance = 0.01;
@@ -76,7 +78,12 @@ Contest::Contest(const Detection& detection, const Scene& scene)
                             feet ? gillham_code(*feet) : std::nullopt}});
   });
   scene.table.tracks_near(ground_m, [&](const Track& track, std::uint32_t row) {
-    near.push_back({{Contender::Kind::kTrack, row}, track.motion().predict(sent)});
+    const Forecast expected = track.motion().predict(sent);
+    if (detection.plot == nullptr && detection.interrogation != nullptr && !track.was_reported() &&
+        expected.level_m2() > square(kLostM)) {
+      return;
+    }
+    near.push_back({{Contender::Kind::kTrack, row}, expected});
     if (!track.correlation().mode_s) {
       bystanders_.push_back({track.target(),
                              {near.back().second.position, track.codes().likeliest_squawk(),

@@ -16,6 +16,14 @@ constexpr std::size_t kItemsInJob = 16;
 constexpr std::uint64_t kSearchUnitNs = 5;
 constexpr std::uint64_t kUpdateNs = 15'000;
 
+// In a crowd a Mode S aircraft keeps its follower, in case garbling hides it. While it is heard
+// well, one pass in a second keeps that ready.
+bool only_stands_by(const Track& follower, const ModeSNeighbour& followed, WallTime time) {
+  return follower.is_searched_for() && follower.correlation().sure &&
+         !follower.correlation().disagreed && !followed.is_faint(time) &&
+         time - followed.last.time < kSquitterEvery && time - follower.time() < kSquitterEvery;
+}
+
 }  // namespace
 
 void ModeAcTracker::Step::run(std::span<const Plot* const> plots, WallTime from, WallTime to) {
@@ -212,13 +220,16 @@ void ModeAcTracker::Step::commit(const Decision& decision) {
   if (decision.on_time && reply.gain > kTellingGain && decision.sigma_m < kWellPlacedM) {
     track.answers().delay().learn(*detection.interrogation, decision.expected, decision.sent);
   }
-  assigned_[row].push_back(reply);
+  const std::optional<Target>& mode_s = track.correlation().mode_s;
+  ModeSNeighbour* const neighbour = mode_s ? table_.find(*mode_s) : nullptr;
+  if (neighbour == nullptr || !only_stands_by(track, *neighbour, context_.to_utc(decision.sent))) {
+    assigned_[row].push_back(reply);
+  }
   if (decision.companion && reply.gain > kTellingGain) {
     track.correlation().companion = *decision.companion;
     track.correlation().accompanied = context_.to_utc(decision.sent);
   }
-  const std::optional<Target>& mode_s = track.correlation().mode_s;
-  if (ModeSNeighbour* neighbour = mode_s ? table_.find(*mode_s) : nullptr) {
+  if (neighbour != nullptr) {
     neighbour->on_reply(reply.reading, context_.to_utc(decision.sent));
     if (track.correlation().sure) {
       offer_to_gaps(*neighbour, reply);
