@@ -44,33 +44,9 @@ void add_looks(const Sweep& sweep, std::span<const Pulse> pulses, std::span<cons
 
 }  // namespace
 
-void pace_pulses(Sweeps& sweeps, const TrackTable& table, Duration length, const Context& context) {
-  // In tracks that a pulse lights, each of which takes some 7 us.
-  constexpr std::int64_t kQuotaInTick = 600;
-  constexpr std::int64_t kOfNewAircraft = 6;
-
-  std::optional<std::vector<Ecef>> places;
-  const auto cost_of = [&](const Sweep& sweep, const Pulse& pulse) {
-    if (!places) {
-      places.emplace();
-      for (const Track& track : table.tracks()) {
-        if (track.is_in_crowd()) {
-          places->push_back(track.motion().position());
-        }
-      }
-    }
-    const Beam& beam = pulse.interrogation.value().beam;
-    return kOfNewAircraft + std::ranges::count_if(*places, [&](const Ecef& place) {
-             return beam.may_light(place) && sweep.covers(place);
-           });
-  };
-  sweeps.take_turns(cost_of, kQuotaInTick * std::clamp<std::int64_t>(length / kTickLength, 1, 40),
-                    context.now());
-}
-
 std::vector<BeamLook> looks_in_beams(std::span<const std::uint32_t> rows, const Scene& scene) {
   const auto is_new = [now = scene.context.now()](const Pulse& pulse) {
-    return pulse.searched_in == now;
+    return pulse.interrogation && pulse.known_since == now;
   };
   std::vector<Place> places;
   std::vector<BeamLook> looks;

@@ -68,14 +68,14 @@ std::optional<Discovery> track_from(const BeamSeed& seed, std::span<const Pulse>
 }
 
 std::vector<Stack> new_stacks(const Scene& scene) {
-  const auto has_had_turn = [](const Pulse& pulse) { return pulse.searched_in.ns != 0; };
-  const auto is_new = [&](const Pulse& pulse) { return pulse.searched_in == scene.context.now(); };
+  const auto is_dated = [](const Pulse& pulse) { return pulse.interrogation.has_value(); };
+  const auto is_new = [&](const Pulse& pulse) { return pulse.known_since == scene.context.now(); };
   std::vector<Stack> stacks;
   for (const Sweep& sweep : scene.sweeps.all()) {
     for (std::size_t first = 0; first + kStacked <= sweep.pulses.size(); ++first) {
       const auto pulses = std::span(sweep.pulses).subspan(first, kStacked);
       if ((sweep.first_number + first) % kStride == 0 && std::ranges::any_of(pulses, is_new) &&
-          std::ranges::all_of(pulses, has_had_turn)) {
+          std::ranges::all_of(pulses, is_dated)) {
         stacks.push_back({&sweep, pulses});
       }
     }

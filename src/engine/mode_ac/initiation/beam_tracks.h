@@ -8,7 +8,7 @@
 
 namespace wam::engine {
 
-// Among each few pulses whose last has its turn in this tick.
+// Among each few pulses whose last has been dated in this tick.
 [[nodiscard]] std::vector<Discovery> discover_in_beams(const Scene& scene, SearchCost& cost);
 
 }  // namespace wam::engine

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
-#include <functional>
 #include <optional>
 #include <span>
 #include <tuple>
@@ -23,11 +22,11 @@ struct Pulse {
   NetworkTime time;   // Right only relative to the others of its sweep.
   NetworkTime heard;  // As in Volley.
   std::optional<Interrogation> interrogation;
-  NetworkTime searched_in;  // The tick in which its replies are sought. Zero until that is set.
+  NetworkTime known_since;  // The tick in which it got that.
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.time, self.heard, self.interrogation, self.searched_in);
+    return std::tie(self.time, self.heard, self.interrogation, self.known_since);
   }
 };
 
@@ -77,10 +76,6 @@ class Sweeps {
   // Finds the pulses that were answered from `from` until `to`, and dates those that it can.
   void follow(NetworkTime from, NetworkTime to, std::span<const StationIndex> stations,
               const Pool& pool, const Context& context);
-  // Chooses the dated pulses whose replies are sought in this tick: the oldest, until their costs
-  // reach `quota`, or a share of all that wait if that is more.
-  void take_turns(const std::function<std::int64_t(const Sweep&, const Pulse&)>& cost_of,
-                  std::int64_t quota, NetworkTime now);
   // Of a reply that is surely this aircraft's, which was placed to `sigma_m`.
   void on_reply(Target aircraft, const Ecef& position, double sigma_m, NetworkTime sent);
 
