@@ -28,6 +28,9 @@ Fewer false changes also mean fewer fits: on `dense-radio` 14 ms a second for 30
 
 **Only in large regions.** In small ones, A gained 0.2 point on really built networks. But a step of 90 ns was no longer followed in 2 s, and one of 66 draws had a wrong report.
 
+**Nor amid many reflectors.** With standing echoes of 150 ns at half of 90 stations, the false faults had covered for what the map of echoes leaves, and the ellipse fell from 93.8 and 95.7% to 88. Dropping B alone gave 89 and 91.
+Both are now off once the echoes' root mean square is 2 m, which gives 94.0 and 95.4.
+
 **The peak.** Its Mode S heights stay 0.6 point under 0.6.0's on seed 1, whatever the pace. All of that is low aircraft whose height ADS-B must confirm to 44 m. The map of heights lies 5 m higher there than 0.6.0's, within its stated 13 m. Seeds 2 and 3 lose 0.1 and gain 0.9.
 
 ## The ellipse en route

@@ -165,7 +165,7 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
   if (branches.empty()) {
     return;
   }
-  if (adjustment.evidence().is_large() && !candidate.instead_of && !candidate.fault.is_random()) {
+  if (discounts_the_faint(adjustment) && !candidate.instead_of && !candidate.fault.is_random()) {
     hold_the_faint(all_odds, branches);
   }
   const auto stations = std::ssize(doubts.stations);

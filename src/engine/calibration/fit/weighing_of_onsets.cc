@@ -65,8 +65,7 @@ Weighing::Batch::Member Weighing::member_for(const Fault& fault, std::span<const
   Batch::Member member{.odds = {fault, evidence_, story},
                        .shifts = shifts_of(fault, paths),
                        .stirs = moves && story.stirring.contains(fault),
-                       // A small region takes any change at once, and can afford a false one.
-                       .wander_m2 = evidence_.is_large() ? square(kMostWanderM) : 0};
+                       .wander_m2 = discounts_the_faint(adjustment_) ? square(kMostWanderM) : 0};
   for (const ClockShift& shift : member.shifts) {
     if (const std::vector<Row>& rows = hearings_[shift.station]; !rows.empty()) {
       const SurveyedSite& site = evidence_.stations[shift.station];
