@@ -39,3 +39,24 @@ Delivery and accuracy keep the old grid, and so does the independent checker. Th
 
 `PutBack.AVotersDiskWithOnlyALostHistorysPromise…` was for a time spared etcd's slow foundings, which narrowed a fault test's workload. It has them again, and passes.
 About 2 seeds in 24 meet a founding that holds reports for 1.4 s, so a change in the order of messages can still make it fail.
+
+## From 0c2ce223 to 105380d6
+
+A second reading, by an independent check, and again from the diffs alone. No scorer changed, nor any limit, timing, workload or seed of the fault suite.
+
+| test | change | verdict |
+|---|---|---|
+| Every limit on `longest_wait_for_a_tick` and on the oldest report, in the simulation | None. But a cut may now [withhold an overdue tick's reports](overdue-ticks.md). | **Weaker in effect.** A tick that a ruling emptied still ends a silence, and has no late report, so a stall can pass both limits. |
+| `AFivefoldOverloadAmidABacklog`, `CostedNationOfThree.GivesNoLateReport…` | Known bugs became passing tests, on 40 and 10 seeds. | Stricter on age, subject to the row above. The second judges reports where it judged waits, requires a ruling, and its silence is a new known bug. |
+| `AThirdCopyShortOfCores.*` | A known bug became two passing tests, in the same world. | Stricter. It checks that units were let go, where it checked that the node was 30 ticks behind, so that lag is no longer drilled here. |
+| `Moving.ANodeThatFallsBehindLetsGo…` | A lag of 4 ticks must now let go, where it had to keep its work. | A changed design. Its other checks stand. |
+| `OddNetworks.AnEchoThatNoReplyCanTest…` | It is now a `KnownBug`, with the same limits. | As strict, and more honest. |
+| `LargeRegion.ManyRoughSurveysAreCorrectedTogether` | It no longer requires 15 m of doubt at the uncorrected sites. | That allowance was replaced. `RoughRegion.*` bound the sites' errors, and not the doubt. |
+| `Packs.AComparisonSeesEveryLane` | Deleted, with the code that Highway replaces. | No loss. The risk is now compared at three widths, for two. |
+| `Writer.Sbs…AnEmergencyFromModeA…` | It expects the code, where it expected none. | A changed output. |
+| `FirstArrivals.PlaceNothingBeyondTheRadioHorizon`, `Room.*`, `Risk.*` | New places, cases and faults. | Stricter. |
+| Seven silent or faulty odd networks | They became passing tests, with floors and no wrong report. | Stricter. |
+| `LargeStatesOfSeeds`, which is new | Builds that seek no rare seeds run a quarter of them. | As other seeded tests do. |
+| `test_alerts.py` | `wam_station_trouble` need not always be present. | It exists only in trouble. |
+| `time_sources_test.cc` | It is split in two. | Every line is kept. |
+| The checker's `all_clear` | Its proof of a half-empty disk ends at that node's next fault. | Narrower, since that proof was unsound. This reader made the change, so it awaits another. |

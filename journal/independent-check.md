@@ -5,6 +5,105 @@ The scorer and the fault suite were written with the system, so they may share i
 the other tests; only the later checks of two centres were written with sight of them. Its README defines each check. Each run below was made once, at `peak-corridor`
 unless it names another load.
 
+## Release 0.7.0
+
+Whoever made these runs wrote none of the product, but read its source to choose cases and to find causes. The machine's load was mostly 45 to 160 on 32 cores, so ages and silences count only beside a control.
+**No run lost an acknowledged reception, repeated a report or replayed differently.** Not done: an hour at the peak, and a run at full size after the mends.
+
+### What is promised besides
+
+| promise | source | check | result |
+|---|---|---|---|
+| Over 240 stations ramp up, and what is left out is saved once. | architecture | `amid-ramp`, `saved_once` | Kept. |
+| Ticks of 50 ms change nothing but the age. | changelog | all drills on `wide`; the fault suite; two worlds scored with each length | Kept, but for an archive's `--keep`. |
+| An overload gives fewer reports, on time and without silence. | promises | `overload` | Kept at the peak. **Broken on a thin, large network.** |
+| Stations move to the faster of two survivors. | computing | `slow-survivor` | No promise broken. The move itself was not counted. |
+| Replay takes overdue ticks and late crowds as the feed did. | architecture, computing | `stalls`; 9 archives that end between a tick and its ruling | Kept. |
+| `--cluster` gives what the folders give. | replay | Six commands on five nodes, with one dead, refilling or old; an export as one dies or pauses. 225 runs of `archive` amid 70 faults, and a restore. | Kept. |
+| The upgrade keeps `seq`, track numbers, ids and the whole recording. | changelog | Three clusters of 0.6.0 with its agents or player, and feeds. Two had been wiped and edited, and in one a voter crashed. Packages were not used. | Kept: 158 of 161 Mode A/C ids lasted. |
+| Fewer fits, the sieve and 12 stations give no more wrong answers. | changelog | About 70 new worlds of 90 stations, solved by both releases | See the finds. |
+| A sound station is not named in trouble. | receivers | 20 agents under 8 aircraft, for 5 minutes, three times | One was `deaf` for 5 s, too briefly for the alert. |
+
+### At full size
+
+**Question.** Do the promises hold for `nation` on six machines of 4 cores, through real losses of power? One machine can give neither the cores nor such a loss.
+This is one run of 330 s at `7b5c3630`, seed 41001, by [these steps](../tests/checker/README.md#on-separate-machines). The hosts of three nodes took up to half of their time.
+
+All 1,389,686,173 receptions were acknowledged, and exported once with a node stopped. Replay, the stored reports and a consumer that kept being killed all gave the feed's 1,052,858 reports. None was over 150 m off.
+**`on_time`, `no_silence`, `no_gap`, `honest_status` and `recovers` were broken.**
+
+| at, s | fault | worst 5 s, % | oldest report, ms |
+|---|---|---|---|
+| 28 | A voter is killed, for 8 s. | **53.8** | 1,344 |
+| 57 | Another pauses for 5 s. | **75.0** | 1,140 |
+| 80 | The first returns on an empty disk. | **60.7** | 1,210 |
+| 131 | The third is cut off for 12 s. | 98.5 | 1,172 |
+| 168 | A voter loses power. | 99.6 | 1,069 |
+| 194 | A disk is held to 5 MiB/s for 20 s. | 99.5 | 1,089 |
+| 237 | A node returns on its disk of 15 s. | 99.7 | 1,010 |
+| 274 | All six lose power. | **0** | **59,539** |
+
+- **For the first 115 s, 41 to 96% was put off,** faults or none, and four reports were up to 1,535 ms old. Two voters were kept from running 30 to 45% of the time, and status blamed full links. It ended by itself while they were as starved, so the shedding may have fed itself. That is open, and `TwoSlowVotersOfSixNodes…` is the nearest test.
+- **No report came for 58 s after the last fault,** 43 s of it with every node back. Checkpoints had come half as often since ticks grew longer, and a span's first one cancelled the voters' turns, so 25 s were computed again. Two nodes did all of that, one of them the slowest, while four idled. `8c5e601d` and `7afe6d5e` are to mend both, which has not been tried at this size.
+- The backlog of 600 million took 14 minutes, on idle nodes. A refill waited for it, so there was no all-clear in the 4 minutes allowed. `0f99856b` raises that pace.
+- Through the cluster, export took 1,312 s with its digest, and replay 487 s.
+
+### On one machine
+
+`wide` has 260 stations and 1,000 aircraft. A plus marks 200 disabled stations, for ticks of 50 ms. Runs lasted 100 to 200 s, on three nodes unless a number follows the drill.
+
+| commit | load | drills, seeds | broken |
+|---|---|---|---|
+| `0c2ce223` | `wide` | `single` 12001, `multiple` 12002, `flicker` 12003, `mixed` (5) 12004, `tangle` 12006, `amid-ramp` 12301 and (5) 12304, `slow-survivor` 12303, `wipe-in-turn` (6) 12307, `clocks-ahead` 12308 | Nothing. The oldest report was 524 ms old, or 1,273 ms with a slow survivor. |
+| | `peak-corridor` | `single` 12005 | Nothing. |
+| | `modest`+ | `fork` 12306; two centres: `lose-centre` 12201, `flap` 12202 | Nothing. |
+| | `wide` | `amid-fits` 12305 | **`no_silence`: 21%,** where 0.6.0 broke it with 63%. One answer of status. |
+| | `wide` | `overload` 12302 | **Four silences of up to 2.1 s,** and status with them. 0.6.0 kept every check. |
+| `6fc60963` | the peak, with ticks of 50 ms | The fault suite with its timing, 12501 | Nothing in 36 cases; `pause-60s` was skipped. |
+| `0f99856b` | `wide` | `flicker` 12601, `multiple` (5) 12602, `amid-ramp` 12603, `slow-survivor` 12604 | Nothing. |
+| | `modest`, and + | `tangle` 12605, `stalls` (4) 12612 and 12613 | Nothing, with 212 and 274 overdue ticks. |
+| | `wide` | `overload` 12302 | **A silence of 12.7 s, and 47 reports up to 1,877 ms old;** status and the verdict with them. |
+| `754b096d` | `wide`; `peak-corridor` | `mixed` (5) 12801; `single` 12802, `overload` 12701 | Nothing. The overload's longest silence was 1,236 ms, beside 434 ms for 0.6.0, and its worst 5 s 22% for 40%. |
+| `4b481aba` | a crowd that is late, + | `stalls` 12901, `flicker` 12902 | `no_silence` in the second: 44% of Mode A/C in the worst 5 s, where `wam solve` has 69%. The load was 140. Not traced. |
+| `31a25fc1` | `wide` | `multiple` (6) 13001, `stalls` 13002 | Nothing. |
+
+In the overloads on `wide` a node was left 0.08 core, on a core that others shared, and ticks came 400 ms apart. That is probably under the cost that nothing can shed, but I did not show it.
+
+### Finds
+
+| find | 0.6.0 | when found | now |
+|---|---|---|---|
+| 236 stations return beside an airport's 24, and the ramp silences those too. | 0.12 s of silence | 1.7 s | 0.16 s, by `3c497b6e` |
+| `wam archive --keep 2m`, with ticks of 50 ms | | 379 s kept; 179 s with short ticks | `9fea9c40`, with a unit test |
+| An edit puts 26 of 260 sites 1 km off for 20 s. Two seeds. | 97.0 and 97.3% delivered | 78.9 and 76.0% | 97.6 and 95.8%, by `a1d4e606` |
+| Neighbours stamp at random, in dense radio. Five chosen seeds. | 4 reports over 150 m off | 34 | 10, at `754b096d`. On three new seeds, 5 for 0.6.0's 37, so counts vary widely. |
+| Heavy multipath in dense radio: Mode S reports in their 95% ellipse. Four seeds. | 94.0 to 95.4% | 88.7 to 92.2% | 94.0 and 95.4% on two of them, by `84e10d49` |
+| A ramp makes the verdict say `overloaded` for 11 s, on idle nodes too. | | | Open. |
+
+The ellipses still held at `6fc60963`, and not at `0f99856b`. `checker.ellipses_in_heavy_multipath` now guards them.
+
+### From a fault's onset to its verdict
+
+Seconds until the metrics name the site, on one node with 220 stations, after 70 s of calm or more. Both releases ran side by side on two seeds, this one at `0c2ce223`. Neither had a wrong report.
+
+| fault | 0.6.0 | 0.7.0 |
+|---|---|---|
+| four steps of a cable | 2, 3, 3, 3 | 3, 3, 3, 1 |
+| four beacons that creep | 39, 76, 21, 28 | 46, 79, 24, 27 |
+| four stations that creep | 55, 93, and two never | 46, 44, and two never |
+| two echoes of a sector | never | never |
+
+### The customer's scripts
+
+At `0c2ce223`, 263 of 281 pass, and **none fails that passes with 0.6.0.**
+
+- Six fail: `rough_survey_costs_sevenfold`, `restart_after_a_death_stops_reports`, `overload_gives_late_reports`, `misplaced_station_at_a_region_border…`, `clocks_behind_utc` and `gps_time_a_second_slow`. The fourth failed in two worlds of six, and later in one, as with 0.6.0.
+- Seven need a program of 0.2.0 or 0.4.0, and five could not run with 0.6.0 either. Of those, `explain_says_nobody_heard…` later passed at normal priority.
+
+### Mistakes in the checker
+
+`all_clear` failed once, wrongly: a node states no disk use as it restarts, which was taken for proof about an earlier refill. And pausing whole nodes left an overdue tick only once in nine tries, so `stalls` freezes their computing threads.
+
 ## Release 0.5.0
 
 ### After the last fixes

@@ -1,0 +1,14 @@
+"""Prints the share of Mode S reports that lie in their 95% ellipse, in heavy multipath."""
+
+from pathlib import Path
+
+import harness
+
+options = harness.parser(__doc__, seconds=50).parse_args()
+with harness.scratch_folder(options) as name:
+    run = Path(name)
+    scenario = str(Path(__file__).with_name("heavy-multipath.toml"))
+    harness.simulate(options.judge, scenario, options.seed, options.seconds, run)
+    harness.run(options.wam, "solve", run, "--threads=2", out=run / "reports")
+    figures = harness.score(options.judge, run, run / "reports")["mode_s"]
+print(f"in the ellipse: {figures['in_ellipse_pct']}%")
