@@ -119,4 +119,7 @@ A renamed id that was never shown now begins its probation again (`OnProbation.O
 **The one wrong report of draw 2070010005** is no second target. Two helicopters on 7010 fly 147 m apart, and garble each other. A track passes from one to the other, and its report is 30 m from the second, and 178 m from the first.
 Of six slightly changed runs, 0.6.0 has a wrong report in one, and this release in four. It is the known passing of an id to a wingman, and got no rule.
 
+**A second make and an echo (open).** In draw 4000000080 some receivers stamp Mode A/C 1.1 µs early, and an echo begins. A low aircraft gets a second target, 180 to 250 m away, whose reports list four stations.
+Four slightly changed runs have 12 to 19 wrong reports, and 0.6.0 has as many. It is not traced (`KnownBug.ASecondMakeAndAnEcho…`).
+
 **A squawk in doubt, or no code at all,** let three more young tracks of `formations` pass probation. [Both now wait](../sums-and-merges.md#what-new-seeds-showed).

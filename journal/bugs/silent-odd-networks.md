@@ -31,6 +31,9 @@ For 19 of the rest I worked out each aircraft's error from the truth, with 10 m 
 | The stations that hear an aircraft are on several islands, which one aircraft ties too seldom. | 3080000060, 3081000292 | Perhaps. The geometry is good, but a tie needs six replies in 2 s. |
 | Stations with no beacon hear too few aircraft to be timed. | 2081000396, 2081000584 | In part. Their geometry is good. Inferred from the counts of refusals, and not traced. |
 
+After these mends, 285 draws from 2086000000 delivered 81.1%, with 38 under half, and 200 from 4000000000 delivered 79.1%, with 28. Of the 58 with no fault, 13 were under half.
+So the gain of Mode C, about two points of all draws, is lost in the scatter between sets of this size. One draw of the 485 missed by wrong reports. The targets of 92%, and of one silent sound network in 50, are not met.
+
 **900800897** has five `gnss` stations, of which one is 105 m off. Over six slightly changed runs it delivers 36.8%, where 0.6.0 has 40.2%. It starts sooner, and loses two airliners en route.
 The fit takes the fault for a reflector, which under so few aircraft is not put in force. The solver then leaves that station out of the airliners' fixes, twice as often as in 0.6.0, and a fix of four `gnss` stations that has left one out is withheld as a possible step of GNSS.
 Keeping the reflector as a doubt on its paths gave 27 and 28%. The loss is not won back.
