@@ -9,13 +9,14 @@ a replay that differs from the feed.
 import argparse
 import contextlib
 import json
+import math
 import os
 import signal
 import sys
 import threading
 import time
 from collections import defaultdict
-from itertools import pairwise
+from itertools import cycle, islice, pairwise
 from pathlib import Path
 
 import harness
@@ -38,12 +39,12 @@ def allow_cores(group: int, cores: set[int]) -> None:
                 os.sched_setaffinity(int(thread.name), cores)
 
 
-def starve(group: int, core: int, share: float, until: float) -> None:
-    """Gives a node and its etcd member that share of one core."""
-    allow_cores(group, {core})
+def starve(group: int, cores: set[int], share: float, until: float) -> None:
+    """Lets a node and its etcd member run on those cores, for that share of the time."""
+    allow_cores(group, cores)
     try:
         while time.time() < until:
-            time.sleep(SLICE_S * min(share, 1))
+            time.sleep(SLICE_S * share)
             if share < 1:
                 os.killpg(group, signal.SIGSTOP)
                 time.sleep(SLICE_S * (1 - share))
@@ -81,10 +82,12 @@ def fly(
             time.sleep(max(0, start_ns / 1e9 + second + 1 - time.time()))
             meters[-1].sample()
             if second + 1 == BEFORE_S:
-                share = cores_in(meters[-5:]) / len(cluster.groups) / options.times
-                cores = sorted(os.sched_getaffinity(0), reverse=True)
-                for group, core in zip(cluster.groups.values(), cores):
-                    how = (group, core, share, time.time() + options.seconds)
+                allowed = cores_in(meters[-5:]) / len(cluster.groups) / options.times
+                count = math.ceil(allowed)
+                cores = cycle(sorted(os.sched_getaffinity(0), reverse=True))
+                for group in cluster.groups.values():
+                    own = set(islice(cores, count))
+                    how = (group, own, allowed / count, time.time() + options.seconds)
                     threading.Thread(target=starve, args=how).start()
         harness.progress("waiting until every reception is acknowledged")
         if stations.wait() != 0:
@@ -133,9 +136,7 @@ def print_seconds(feed: Path, start_ns: int, meters: list[Meter]) -> bool:
 def main() -> int:
     parser = harness.cluster_parser(__doc__, seconds=20, scenario="dense-radio")
     parser.add_argument("--nodes", type=int, default=3)
-    parser.add_argument(
-        "--times", type=float, default=3, help="the load over the capacity; at most a core a node"
-    )
+    parser.add_argument("--times", type=float, default=3, help="the load over the capacity")
     parser.add_argument("--connections-per-station", action="store_true", help="for wam sim")
     parser.add_argument("--no-replay", action="store_true", help="do not compare it with the feed")
     options = parser.parse_args()

@@ -75,3 +75,9 @@ racing: 60 + 120 + 180 + 240 + 300 ms, or five tries. A cut names one list of ho
 blocks, and that list grows past three when the gateway changes its stores. A catch-up asked them one
 at a time, to spare their disks, and most did not have the block. It now asks all at once when the list is
 that long. The same 400 seeds then waited at most 296 ms.
+
+## Spreading the work of a restart
+
+After all six nodes of `nation` had lost power, the first plan gave every unit to the first nodes that were back, and two of them computed 25 s of traffic again while four idled.
+A node took a unit only while it kept up with the newest cut, which none could. While reports are over 40 ticks behind the cuts, keeping up with the reports is now enough.
+In the costed simulation, with three nodes back 3 s after the others, four seeds had 16, 21, 21 and 19 s without a new tick, for 22, 33, over 35 and 27 s. The rest is the distance from the checkpoint.

@@ -74,6 +74,25 @@ TEST_P(CostedNation, OnSixMachinesStartsWithin10sAndOutlastsAVoter) {
   EXPECT_TRUE(nation.outsiders.agents.back().is_saved_through(kStart + 24s));
 }
 
+TEST(CostedNationOfSix, SpreadsItsWorkWhileItCatchesUpAfterAStop) {
+  Nation nation(1, 6, 2);
+  World& world = nation.world;
+  nation.run_until(24s);
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+  }
+  const engine::TickNumber last = world.witness.last_tick();
+  for (const auto& [id, machine] : world.machines) {
+    world.timeline.run_for(id == 4 ? 3s : 0s);  // So the first plan has only the voters.
+    machine->start();
+  }
+  const auto has_its_share = [&] {
+    return world.process(1)->node().status().members.back().lanes >= 24;
+  };
+  EXPECT_TRUE(world.timeline.run_until(has_its_share, 6s));
+  EXPECT_EQ(world.witness.last_tick(), last);
+}
+
 TEST_P(CostedNation, OnThreeMachinesShedsButGoesOnThroughALoss) {
   Nation nation(GetParam(), 3, 1.5);
   nation.run_until(16s);
