@@ -84,3 +84,20 @@ On three, the two survivors took in all the traffic, with the surplus shed throu
 
 `bench/overload.py --scenario bench/scenarios/quarter-attacked.toml --times 2` ran only beside much other work, so its nodes got 38 to 48% of what they had used, and their speed varied. Four runs, as the rule took shape, kept 95, 88, 50 and 28% of the reports. The first had the old window.
 They do not compare, since the engine and the CPU that was halved changed too. None had a late report or 0.7 s of silence, and all were whole within 5 s. In the last two the share sat at its floor: what does not follow the traffic used all that the nodes had.
+
+## Agents thin for starved nodes too
+
+At the least share, a trace of a starved node showed a third to a half of its time going to uploads that it then refused, and to stations that connected again because it was slow to answer.
+Gateways already told agents the windows on full links. They now do so when starved as well, except in a ramp, which saves all that comes.
+
+`bench/overload.py --scenario bench/scenarios/quarter-attacked.toml --connections-per-station --seconds 12`, old and new side by side, on a machine with three times more work than cores. Every run is listed. They are noisy, since the share is of what each cluster had used just before.
+
+| `--times` | before: CPU, reports, longest silence, late reports | thinning |
+|---|---|---|
+| 2 | 42%, 32%, 2.9 s, 0 | 39%, 63%, 0.4 s, 0 |
+| 2 | 42%, 17%, 7.8 s, 0 | 52%, 74%, 0.5 s, 0 |
+| 3 | 34%, 3%, 8.1 s, 0 | 31%, 13%, 3.7 s, 181 |
+| 3 | 36%, 52%, 3.0 s, 0 | 30%, 18%, 3.4 s, 59 |
+
+All were whole within 5 s, under 0.5 GB, and had saved everything 9 to 12 s after the end. At a third the promise is not kept. A node then has 0.15 core, and what does not follow the traffic takes about that: 55 ms a second for calibration, 50 for its own thread and the stations' sockets, and 70 for the other stages.
+Cuts then come 2 to 7 times a second. In the run with 181 late reports, one publisher began two ticks in time and its second 0.4 s later, which [no ruling reaches](overdue-ticks.md). So with thinning there are more reports to be late, where there was silence.

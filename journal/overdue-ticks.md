@@ -52,6 +52,6 @@ So a wait of six round trips is not counted, and that known bug stays.
 
 ## What it does not mend
 
-- A stall between a publisher's start and its second's answer. It is a few milliseconds of a tick on sound machines, and more on starved ones.
+- A stall between a publisher's start and its second's answer. It is a few milliseconds of a tick on sound machines, and half a second on real nodes with a third of their cores or less, which gave late reports in three such runs of seven.
 - The ticks from before a stop that took a new epoch, or a restart of two voters.
 - Silence. The delivered share is the same, since a late report never counted.
