@@ -17,3 +17,7 @@ At first the rule had no limit in time. An independent tester (a model) showed w
 **Cost.** Links that fill just as two nodes lose each other are noticed later, which can add a few tenths of a second of silence.
 
 **What remains.** That one seed, which is not traced (`KnownBug.AFlappingNodeOnAmpleLinksCanStillHoldUpReceipts`). With the first form of the rule, 1 of 300 runs of the seeded runs' own flaps had a wait of 4.3 s, where 29 had.
+
+**Seed 194, which waited 5 s.** The flapping node had heard only one peer for over 200 ms, and then got that peer's held-back messages in one burst. For 10 ms the peer counted as choked, which is remembered for 2 s, and the gateway closed at its next slow block.
+Twelve receptions were put off, and their agent waits seconds before it sends backlog. A node's own word now counts only once the queue has stood for 100 ms.
+Of about 800 further seeds one, 733, still waits 4.6 s. It is not traced, and is now the known bug's seed.

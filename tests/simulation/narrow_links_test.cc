@@ -68,12 +68,13 @@ TEST(AmpleLinks, AreNotTakenForFullByAFlappingNode) {
     EXPECT_LE(to_ms(wait_amid_flapping(seed)), to_ms(kLongestDelay)) << seed;
   }
   EXPECT_LE(to_ms(wait_amid_flapping(51)), to_ms(kLongestDelay));
+  EXPECT_LE(to_ms(wait_amid_flapping(194)), to_ms(kLongestDelay));
 }
 
-// In about one run of 200. journal/bugs/flapping-node-took-links-for-full.md
+// In about one run of 800. journal/bugs/flapping-node-took-links-for-full.md
 TEST(KnownBug, AFlappingNodeOnAmpleLinksCanStillHoldUpReceipts) {
   Duration longest{};
-  for (int seed = 194; seed <= (kSeeksRareSeeds ? 1200 : 194) && longest <= kLongestDelay; ++seed) {
+  for (int seed = 733; seed <= (kSeeksRareSeeds ? 2500 : 733) && longest <= kLongestDelay; ++seed) {
     longest = wait_amid_flapping(seed);
   }
   if (kSeeksRareSeeds) {

@@ -20,6 +20,8 @@ constexpr Duration kChokeIsRememberedFor = 2s;
 // While its own links come and go, a node sees queues that no sender has caused.
 constexpr Duration kPeersLeaveWithin = 200ms;
 constexpr Duration kPeersReturnWithin = 1s;
+// What a link has held back during a break comes at once, and a full link's queue stands.
+constexpr Duration kBurstEndsWithin = 100ms;
 
 }  // namespace
 
@@ -100,7 +102,9 @@ void Links::review(std::span<const NodeId> in_reach, std::size_t others, SteadyT
     }
     if (link.is_queued() && contains(in_reach, node)) {
       ++queues[node];
+      link.queued_since = link.queued_since.value_or(now);
     } else {
+      link.queued_since.reset();
       link.latest = std::ranges::min(link.least);
     }
     for (const NodeId sender : link.queued_there) {
@@ -111,8 +115,10 @@ void Links::review(std::span<const NodeId> in_reach, std::size_t others, SteadyT
   bool any = false;
   for (const auto& [sender, count] : queues) {
     const bool is_self = !links_.contains(sender);
-    const std::size_t receivers =
-        is_self || now >= reach_in_doubt_until_ ? in_reach.size() : others;
+    const bool needs_no_second =
+        is_self || (now >= reach_in_doubt_until_ &&
+                    now - links_.at(sender).queued_since.value_or(now) >= kBurstEndsWithin);
+    const std::size_t receivers = needs_no_second ? in_reach.size() : others;
     if ((is_self || contains(in_reach, sender)) && count >= std::min<std::size_t>(2, receivers)) {
       choked_at_[sender] = now;
       any = true;

@@ -55,6 +55,7 @@ class Links {
     Duration round_trip{};
     std::vector<NodeId> queued_there;
     SteadyTime told_at;
+    std::optional<SteadyTime> queued_since;
 
     [[nodiscard]] bool is_queued() const;
   };

@@ -105,6 +105,12 @@ TEST(Links, OnePeersQueueCountsOnceTheReachHasSettled) {
   links = {};  // It has not been cut off from both.
   EXPECT_FALSE(is_choked_at(0s));
   EXPECT_TRUE(is_choked_at(250ms));
+
+  links = {};  // What comes in a burst after a break has waited, but is no standing queue.
+  links.review(in_reach, 2, SteadyTime{} + 1h);
+  EXPECT_FALSE(is_choked_at(2s));
+  EXPECT_FALSE(is_choked_at(2020ms));
+  EXPECT_TRUE(is_choked_at(2200ms));
 }
 
 }  // namespace
