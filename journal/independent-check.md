@@ -50,7 +50,7 @@ All 1,389,686,173 receptions were acknowledged, and exported once with a node st
 
 ### On one machine
 
-`wide` has 260 stations and 1,000 aircraft. A plus marks 200 disabled stations, for ticks of 50 ms. Runs lasted 100 to 200 s, on three nodes unless a number follows the drill.
+`wide` has 260 stations and 1,000 aircraft. A plus marks 200 disabled stations, for ticks of 50 ms. Runs lasted 90 to 200 s, on three nodes unless a number follows the drill.
 
 | commit | load | drills, seeds | broken |
 |---|---|---|---|
@@ -66,6 +66,7 @@ All 1,389,686,173 receptions were acknowledged, and exported once with a node st
 | `754b096d` | `wide`; `peak-corridor` | `mixed` (5) 12801; `single` 12802, `overload` 12701 | Nothing. The overload's longest silence was 1,236 ms, beside 434 ms for 0.6.0, and its worst 5 s 22% for 40%. |
 | `4b481aba` | a crowd that is late, + | `stalls` 12901, `flicker` 12902 | `no_silence` in the second: 44% of Mode A/C in the worst 5 s, where `wam solve` has 69%. The load was 140. Not traced. |
 | `31a25fc1` | `wide` | `multiple` (6) 13001, `stalls` 13002 | Nothing. |
+| `84e10d49` | `wide` | `stalls` 13101, `single` (5) 13102 | Nothing, nor in a fourth upgrade from 0.6.0. |
 
 In the overloads on `wide` a node was left 0.08 core, on a core that others shared, and ticks came 400 ms apart. That is probably under the cost that nothing can shed, but I did not show it.
 
@@ -98,6 +99,7 @@ Seconds until the metrics name the site, on one node with 220 stations, after 70
 At `0c2ce223`, 263 of 281 pass, and **none fails that passes with 0.6.0.**
 
 - Six fail: `rough_survey_costs_sevenfold`, `restart_after_a_death_stops_reports`, `overload_gives_late_reports`, `misplaced_station_at_a_region_border…`, `clocks_behind_utc` and `gps_time_a_second_slow`. The fourth failed in two worlds of six, and later in one, as with 0.6.0.
+- At `754b096d`, 79 of them, mostly of the engine, were run again, and no other failed.
 - Seven need a program of 0.2.0 or 0.4.0, and five could not run with 0.6.0 either. Of those, `explain_says_nobody_heard…` later passed at normal priority.
 
 ### Mistakes in the checker
