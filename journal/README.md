@@ -11,6 +11,11 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [The site as the unit of faults](shared-sites.md)
 - [Which stations to use, when many hear](choice-of-stations.md)
 - [Reports from thin, chance hearing](thin-hearing.md)
+- [What still loses the slots of real arrival times](real-times-slot-by-slot.md)
+- [Averaging the receivers of a site](averaging-a-site.md)
+- [Faults that are likely, and too faint to matter](faint-faults.md)
+- [One spread for sites that are all off their surveys](rough-surveys.md)
+- [Letting Mode C replies test the sites](mode-c-evidence.md)
 - [Correcting Mode A/C stamp offsets](mode-ac-offsets.md)
 - [How large the calibrator's sample is](size-of-the-sample.md)
 - [A GNSS clock as a constant and a bounded stray](bounded-gnss-clock.md)
@@ -68,6 +73,8 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [A slow third copy stays ready](slow-third-copy.md)
 - [Using the faster of two survivors](faster-survivor.md)
 - [A crowd delays only itself](late-tiles.md)
+- [A report that would be late is not published](overdue-ticks.md)
+- [Groups of three](groups-of-three.md)
 - [Adding fields to stored and public values](editions.md)
 - [Commands that destroyed things unasked](no-silent-destruction.md)
 - [Settling cuts, and starting etcd afresh](epochs.md)
@@ -126,6 +133,13 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Tracing a tick through the cluster](tracing.md)
 - [The cost outside the engine](outside-the-engine.md)
 - [Making Mode A/C lanes and tiles cheaper](sieve.md)
+- [The path of a Mode A/C reception through a lane](mode-ac-columns.md)
+- [The gate across faults, and Mode S by frame](gate-across-faults.md)
+- [Searching a crowd on packed receptions](packed-search.md)
+- [What is left outside the engine](flat-profile.md)
+- [What holds a node's memory](node-memory.md)
+- [What the compiler's options gain](compiler-options.md)
+- [Questions that need separate machines](questions-for-separate-machines.md)
 - [A cheaper search of crowds](crowd-search.md)
 - [A large region is fitted when its evidence asks for it](fits-by-evidence.md)
 - [The gate in packs, and what a Mode S lane still costs](gate-in-packs.md)
@@ -161,6 +175,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Reading history through the cluster](history-through-the-cluster.md)
 - [Saying what the load is](load.md)
 - [Sizing a centre](sizing.md)
+- [Watching the stations, and the agent's own package](watching-stations.md)
 - [One verdict on the service](verdict.md)
 - [A console that cannot delay a report](console.md)
 - [How a console knows of the other centre](console-of-two-centres.md)

@@ -97,7 +97,8 @@ struct RegionDoubts {
     std::optional<std::uint32_t> weather;  // If it moves the map by more than is negligible.
   };
   // One size of a fault that makes only one station late, which nine in ten do.
-  struct alignas(kCacheLineBytes / 2) Local {
+  // It has no wider alignment, which the buffer of a stable sort would not keep.
+  struct Local {
     // A bit for each sector, or each kind of signal, that it holds for. Above those is the rank of
     // its mean plus two deviations, or the highest if it is kLikely.
     std::uint32_t key = 0;
@@ -129,7 +130,7 @@ struct RegionDoubts {
     std::uint32_t first_reach = 0;
     std::uint32_t reach_count = 0;
   };
-  static_assert(sizeof(Record) == kCacheLineBytes && sizeof(Local) == kCacheLineBytes / 2);
+  static_assert(sizeof(Record) == kCacheLineBytes && sizeof(Local) <= kCacheLineBytes / 2);
 
   std::vector<StationId> stations;  // Rising.
   std::vector<Standing> standings;  // By station.
