@@ -71,7 +71,7 @@ An edit that put 26 of 260 sites 1 km off delivered 79%, for 0.6.0's 97. So did 
 | **no debt holds back a region that is losing reports** | 95.7 | 92.2, 96.2, 92.6 | 267; 162 |
 
 It is losing them if three of its stations are barred, or a tenth of its replies fit nothing. Echoes at every site do the latter for good, so it counts only when new, or within 6 s of a gross fault. Shedding turns the rule off.
-Those figures are with no bound. Trouble that never ends was then fitted without end, so amid gross faults the rule now lapses at a debt of 20 s. At 30 s, `TroubleThatNeverEndsGetsFewFits` still failed.
+Those figures are with no bound. Trouble that never ends was then fitted without end, so amid gross faults the rule now lapses at a debt of 20 s. At 30 s, `TroubleThatNeverEndsGetsFewFits` still failed. With the bound, the edit delivers 94.6%, and those three seeds 92.8, 91.2 and 91.5% of both modes.
 
 ## The price
 
