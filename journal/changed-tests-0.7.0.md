@@ -60,3 +60,10 @@ A second reading, by an independent check, and again from the diffs alone. No sc
 | `test_alerts.py` | `wam_station_trouble` need not always be present. | It exists only in trouble. |
 | `time_sources_test.cc` | It is split in two. | Every line is kept. |
 | The checker's `all_clear` | Its proof of a half-empty disk ends at that node's next fault. | Narrower, since that proof was unsound. This reader made the change, so it awaits another. |
+
+## A tick that a ruling emptied
+
+`longest_wait_for_a_tick` took such a tick for the end of a silence. It now does not, if the tick is empty and over 1 s old. Of the 302 tests in the suites that use it, four then failed.
+A nation that is left a third of its cores was silent for 8 s, to the end of the stretch, where the old measure gave under 6. Three of 40 fivefold overloads amid a backlog were silent for 2.5 to 2.6 s.
+
+Those two bounds keep the old measure, by which they were set, and a `KnownBug` test of each uses the new. Every other test has the stricter one. The silences are not mended, and nobody else has read this change.

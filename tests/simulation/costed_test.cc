@@ -156,8 +156,12 @@ TEST(CostedNationOfThree, GivesNoLateReportAsItLosesMostOfItsCores) {
 }
 
 TEST(KnownBug, ANationThatSuddenlyLosesMostOfItsCoresIsSilentForSeconds) {
-  const Duration longest = ANationLeftAThirdOfItsCores(1).nation.between(11s, 20s).longest_silence;
-  EXPECT_LE(to_ms(longest), 6000);  // It must at least get no worse.
+  const ANationLeftAThirdOfItsCores left(1);
+  const Duration longest = left.nation.between(11s, 20s).longest_silence;
+  // It must at least get no worse.
+  EXPECT_LE(to_ms(longest_wait_for_a_tick(left.nation.world, kStart + 11s, kStart + 20s,
+                                          Emptied::kCounts)),
+            6000);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), 1500), "longest");
 }
 

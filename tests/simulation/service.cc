@@ -25,10 +25,13 @@ Service service_between(const World& world, Duration from, Duration to) {
   return service;
 }
 
-Duration longest_wait_for_a_tick(const World& world, Duration from, Duration to) {
+Duration longest_wait_for_a_tick(const World& world, Duration from, Duration to, Emptied emptied) {
   Duration longest{};
   for (const auto& [number, sighting] : world.witness.ticks()) {
-    if (sighting.at > from && sighting.at <= to &&
+    const bool is_emptied = emptied == Emptied::kIsSilence &&
+                            sighting.publication.reports.empty() &&
+                            Timeline::kStart + sighting.at - sighting.publication.tick.time > 1s;
+    if (sighting.at > from && sighting.at <= to && !is_emptied &&
         sighting.publication.tick.shedding != engine::Shedding::kReports) {
       longest = std::max(longest, sighting.at - std::exchange(from, sighting.at));
     }

@@ -13,8 +13,12 @@ struct Service {
 
 [[nodiscard]] Service service_between(const World& world, Duration from, Duration to);
 
+// What to make of a tick that is empty, and so overdue that no report could be kept.
+enum class Emptied : std::uint8_t { kIsSilence, kCounts };
+
 // Between two that are not shed whole. The tiny world has few reports, so this is the surer sign.
-[[nodiscard]] Duration longest_wait_for_a_tick(const World& world, Duration from, Duration to);
+[[nodiscard]] Duration longest_wait_for_a_tick(const World& world, Duration from, Duration to,
+                                               Emptied emptied = Emptied::kIsSilence);
 
 // The tiny world has few reports, so this gives the oldest that any tick could have had, by its cut
 // and its wait. It kills the first node, to read its disk.
