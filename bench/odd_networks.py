@@ -263,8 +263,10 @@ def read_rows(path: Path) -> list[Row]:
 
 
 def write_rows(path: Path, rows: list[Row]) -> None:
+    # In some draws no station hears anything.
+    fields = list(rows[0]) if rows else path.read_text().partition("\n")[0].split(",")
     with path.open("w") as file:
-        writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
+        writer = csv.DictWriter(file, fields, lineterminator="\n")
         writer.writeheader()
         writer.writerows(rows)
 
