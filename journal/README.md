@@ -133,6 +133,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Tracing a tick through the cluster](tracing.md)
 - [The cost outside the engine](outside-the-engine.md)
 - [Making Mode A/C lanes and tiles cheaper](sieve.md)
+- [Where the time goes in 0.7.0](where-the-time-goes-0.7.0.md)
 - [The path of a Mode A/C reception through a lane](mode-ac-columns.md)
 - [The gate across faults, and Mode S by frame](gate-across-faults.md)
 - [Searching a crowd on packed receptions](packed-search.md)

@@ -23,21 +23,44 @@ The target is 99% in the worst 5 s, no report over 750 ms old, and every recepti
 | | 3, run C | 99.62 | 98.7 | 269, 594, 895 | **100** | 2.3, 1.7 |
 | | 6 | 99.68 | 98.9 | 211, 423, **712** | **100** | 1.8, 1.5 |
 | `wam solve`, seconds 10 to 28 of that seed | | | 99.0 | | | |
+| afae16f1, 42001: cheaper lanes, late tiles | 3, run D | 99.63 | 98.7 | 236, 500, 832 | **100** | 1.8, 1.2 |
+| | 3, run E | 99.41 | 96.9 | 233, 706, 1,427 | **100** | 1.8, 1.2 |
+| 9878b914, 43001, on older processors | 3, run F | 99.18 | 97.0 | 355, 779, 1,118 | 82 | 2.6, 1.2 |
+| | 3, run G | 98.84 | 96.9 | 361, 818, 1,049 | 66 | 2.7, 1.2 |
+| | 3, run H | 99.20 | 97.7 | 368, 806, 1,112 | 87 | 2.7, 1.2 |
 
 **The collapse has ended, and the target is not met.** Run B broke a promise, with 1,017 late reports: [a third copy was seconds behind](bugs/third-copy-seconds-behind.md) as the voter was lost.
 
-Export and replay were checked only after the run of 29116c7c on six machines. Export gave the 385,122,943 receptions that were sent, and replay gave what was published.
+In run E the host took 1.4 cores from a survivor for the 6 s after the loss. Runs F to H were on Zen 3, with no AVX-512, and had [too few cores](where-the-time-goes-0.7.0.md). What they put off stayed with the senders. None of D to H had a late report.
+
+Export and replay were checked twice, and replay gave what was published. After the run of 29116c7c on six machines, export gave the 385,122,943 receptions that were sent. After run H it gave 350.7 million, where the senders' last counts had 333.4 million acknowledged; only the counts were compared.
 
 | the two survivors | seconds for a fixed loop on one thread | cores stolen by their hosts |
 |---|---|---|
 | A, C | 2.6, 1.5 | 0.03, 0.20; 0.04, 0.01 |
 | B | 3.0, 3.1 | 0.08, 0.14 |
+| D | 2.8, 1.6 | 0.32, 0.04 |
+| E | 2.6, 2.0 | 0.01, 0.29 |
+| F, H | 2.5, 3.2 | 0.08, 0.09; 0.16, 0.10 |
+| G | 3.3, 3.7 | 0.10, 0.21 |
 
-Senders were not always sound. In the last four runs hosts took 1.2 to 4.3 of the 6 cores from two of them, though each handed everything over. In the first run on six, one stalled, which cost 12 points for 9 s.
+Senders were not always sound. In the four runs of dba49661 hosts took 1.2 to 4.3 of the 6 cores from two of them, though each handed everything over. In the first run on six, one stalled, which cost 12 points for 9 s.
 
-## Where the time goes
+## Other loads, at one centre
 
-Run A, from 40 to 88 s, when two machines do everything. With two, "90%" is the last.
+One run each of afae16f1, seed 42001, on the machines of runs D and E. The first voter freezes at 35 s. Neither export, replay nor `wam solve` was compared, and *held* takes three runs.
+
+| load | machines | delivered, % | worst 5 s, % | age p50, p99, oldest, ms | ticks that put traffic off after 10 s | acknowledged, % | seal to published, ms: typical, p99 | most cores, GB |
+|---|---|---|---|---|---|---|---|---|
+| `nation` | 3 | 99.72 | 98.8 | 180, 374, 602 | none | 100 | 46, 96 | 1.6, 1.1 |
+| `headroom` | 9 | 99.74 | 98.6 | 330, 659, 1,009 | 8% | 99.96 | 128, 412 | 2.1, 1.9 |
+
+With 0.6.0, three machines gave 40% in the worst 5 s of `nation`, and twelve gave 38% of `headroom`.
+On `headroom` hosts took 2 to 5 of the 32 cores, and about 10 idled while nodes waited a fifth of the time for each other's lanes. Results on their way to the voters were the largest part of the slowest ticks.
+
+## Where the time went at dba49661
+
+[Today's table](where-the-time-goes-0.7.0.md) is apart. This is run A, from 40 to 88 s, when two machines do everything. With two, "90%" is the last.
 
 | | measured | limit | how the limit is counted |
 |---|---|---|---|
@@ -77,7 +100,7 @@ Run A, from 40 to 88 s, when two machines do everything. With two, "90%" is the 
 
 **Why the last were last.** More work in one unit. The corridor's tile takes 15 ms of a 50 ms tick, 67 ms in one tick of 100, and shares three quarters full machines with the lanes. In run C the slowest ticks waited for the slower machine's lanes instead.
 
-## What stands in the way
+## What stood in the way then
 
 1. **The engine's own delivery.** On this seed it gives 99.0% in the worst 5 s with no cluster at all. Mode A/C aircraft in the corridor are still being found at 12 to 20 s, and the cluster's ramp costs a further 0.1 to 0.3 point.
 2. **The oldest report** is 145 to 310 ms too old. Bursts in the corridor's tile and in the lanes make queues of 350 ms. [Letting a crowd delay only itself](late-tiles.md) removes the first.
