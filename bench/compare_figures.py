@@ -75,7 +75,7 @@ def cost_in(times: Path, seconds: int) -> Result:
                 first[stage] += float(value) / WARM_UP_S
             elif stage in STAGES and int(second) <= seconds:
                 later[stage] += float(value) / (seconds - WARM_UP_S)
-    longest.sort()
+    longest = sorted(longest) or [(0.0, "none")]  # Nothing was heard.
     return {
         "first": first,
         "later": later,

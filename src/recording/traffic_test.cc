@@ -90,6 +90,7 @@ engine::Traffic routed_traffic(std::uint32_t replies, StationId stations) {
 
 std::vector<Reception> spelled(const engine::ModeSInput& input) {
   std::vector<Reception> all;
+  all.reserve(input.copies.size());
   for (const engine::ModeSInput::Copy& copy : input.copies) {
     all.push_back(
         {copy.arrival, {}, copy.station, copy.signal_centi_dbfs, input.frames[copy.frame]});

@@ -328,7 +328,7 @@ void ModeSHeights::on_fix(WallTime time, const Fix& fix, std::optional<Height> a
   timed_.on_fix(time, fix, regional_offset);
   const bool is_timed = fix.timed_height && timing_tells_height(fix, fix.timed_height->sigma_m,
                                                                 {fix.timed_height->value_m, 0});
-  timed_share_ += kTimedShareGain * ((is_timed ? 1.0F : 0.0F) - timed_share_);
+  timed_share_ += kTimedShareGain * (static_cast<float>(is_timed) - timed_share_);
   const std::optional<Height> altitude = withdrawn_ ? std::nullopt : claimed_.altitude(time);
   if (!altitude) {
     return;

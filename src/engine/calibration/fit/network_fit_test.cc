@@ -336,6 +336,7 @@ TEST_F(RoughRegion, ItsSitesArePlacedAndThenSeldomFitted) {
   grid.run(40s);
   EXPECT_LE(fits_in(40s), 4U);
   std::vector<double> errors_m;
+  errors_m.reserve(grid.stations.size());
   for (StationIndex station = 0; station < grid.stations.size(); ++station) {
     errors_m.push_back(error_m(station));
   }
