@@ -45,3 +45,23 @@ Wrong reports, false targets, wrong codes and the waits of rare aircraft and eme
 | Really built networks: delivered en route; Mode S with an altitude; with a height; Mode A/C with a height, % | 75.7; 99.8; 32.4; 12.8 | 73.4; 98.0; 31.1; 9.9 | Likely [counting a site once](shared-sites.md), which mends wrong answers. There terminal delivery rose by 3.5 points, and Mode A/C's by 6.2. |
 
 **Heights have no budget, so their loss is a debt.** It is to be paid before more speed is bought. No class has spent over 0.03 point of delivery beyond its tolerance on the loads, and no p95 has grown by over 7%.
+
+The heights were [won back](faint-faults.md): the cause was clocks' wander that passed for faults, and not the rarer fits.
+
+## The account on new inputs, at 9878b914
+
+Seed 7, which steered no work, of everything but `headroom`: 406 figures are the same, 27 better, 15 in budget and **18 worse**. The odd networks have no wrong report, for three. None of these is traced yet.
+
+| worse | 0.6.0 | now |
+|---|---|---|
+| **Wrong Mode A/C altitudes,** %: `nation-attacked`; `rare-aircraft` | 0; 0 | 0.025; 0.009 |
+| **Wrong Mode A/C squawks,** %: `rare-aircraft` | 0 | 0.009 |
+| Horizontal p95 on `dense-radio`, m, in five classes: Mode S; the corridor | 9.0; 8.0 | 11.2; 12.1 |
+| **A new Mode S aircraft's first report,** p95, s: `ordinary-day` | 1.8 | 5.1 |
+| A new Mode A/C aircraft's, s: `dense-radio` at p95; `dense-faults` at the median | 13.4; 1.7 | 14.5; 1.9 |
+| Mode S reports with a height, %: `nation`; `nation-attacked`; `continent` | 85.9; 80.9; 86.5 | 84.8; 80.3; 86.3 |
+| Mode S reports with an altitude, %: `nation`; `nation-attacked` | 99.79; 99.67 | 99.75; 99.63 |
+| Mode A/C reports with a squawk on `free-running`; with an altitude in `formations`, % | 95.1; 60.7 | 93.0; 60.2 |
+
+Three draws lose 10 to 17 points of delivery: 2070070068, 3070070042 and 3070070051. Of the budget of 0.3 point, Mode S has spent 0.12 in `formations`, and en route 0.16, beyond their tolerances.
+One draw had no reception at all, which the scripts could not take at first.
