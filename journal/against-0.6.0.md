@@ -71,3 +71,62 @@ Live cores are CPU over the time until everything is acknowledged. The old 6.94 
 
 Fits fell to a fifth, and tiles to a little over half. Lanes fell by only a fifth, and are now half of the engine. They still deal, sort and screen every reception one by one, so that is next:
 deal Mode S by frame, and [tell lanes which senders are served](sieve.md). The longest step is now the publisher's, which is not traced.
+
+## The second timing: 9878b914
+
+The method is the same, with seed 44001. `nation` and `nation-attacked` are 60 s long and `continent` 30, and each run also has `continent` live on 24 nodes for 20 s.
+
+| load | first 10 s, old | new | ratio | later, old | new | ratio |
+|---|---|---|---|---|---|---|
+| nation | 5388, 6030, 5747 | 2806, 2806, 2240 | 0.49 | 2222, 2506, 2166 | 1558, 1298, 1286 | 0.58 |
+| nation-attacked | 5573, 6486, 6632 | 2551, 2584, 2225 | 0.39 | 3042, 3458, 2996 | 1713, 1468, 1488 | 0.49 |
+| headroom | 11946, 12881, 12483 | 8368, 7002, 6633 | 0.56 | 7140, 9607, 7208 | 4158, 4120, 3709 | 0.57 |
+| dense-radio | 1624, 2075, 1985 | 1076, 1179, 870 | 0.54 | 736, 829, 844 | 595, 562, 477 | 0.68 |
+| continent | 2585, 3092, 3495 | 2617, 2672, 2059 | 0.85* | 1694, 1948, 1894 | 1773, 1486, 1274 | 0.78 |
+| ordinary-day | 458, 668, 501 | 557, 544, 382 | 1.09* | 420, 533, 471 | 323, 346, 324 | 0.69 |
+| peak | 216, 245, 247 | 282, 279, 189 | 1.14 | 137, 198, 173 | 159, 181, 112 | 0.92* |
+| three-corridors | 436, 534, 578 | 544, 523, 381 | 0.98* | 451, 495, 571 | 418, 448, 341 | 0.84 |
+
+| longest step, ms | p99, old | new | most, old | new |
+|---|---|---|---|---|
+| nation | 29.7, 37.5, 28.3 | 17.0, 14.0, 14.9 | 73, 76, 73 | 75, 45, 47 |
+| nation-attacked | 46.5, 54.6, 52.1 | 27.3, 21.2, 23.7 | 361, 829, 660 | 121, 165, 120 |
+| headroom | 28.1, 36.6, 29.6 | 27.1, 26.4, 19.6 | 126, 128, 129 | 40, 40, 39 |
+| dense-radio | 23.3, 30.6, 27.2 | 15.2, 16.2, 14.8 | 35, 54, 37 | 24, 29, 41 |
+| continent | 11.3, 16.1, 14.2 | 19.4, 16.3, 15.8 | 81, 80, 81 | 33, 29, 34 |
+| ordinary-day | 9.0, 11.4, 9.4 | 4.1, 3.9, 6.0 | 12, 14, 12 | 11, 8, 13 |
+| peak | 1.4, 1.8, 1.6 | 2.0, 2.1, 1.5 | 3, 4, 3 | 6, 6, 4 |
+| three-corridors | 26.9, 29.6, 37.4 | 25.9, 25.0, 18.2 | 61, 78, 80 | 54, 67, 47 |
+
+The new worst step is a tile's, except on peak (saving the calibrator), and once each on continent and ordinary-day (the calibrator).
+
+| later, by stage, old -> new (run 3, the quietest pair) | deal | calibrator | fits | lanes | routing | tiles | publisher | save |
+|---|---|---|---|---|---|---|---|---|
+| nation | 34, 32 | 31, 34 | 516, 116 | 788, 706 | 27, 24 | 703, 329 | 34, 26 | 33, 19 |
+| nation-attacked | 35, 34 | 157, 100 | 1061, 123 | 868, 761 | 29, 26 | 762, 389 | 47, 31 | 38, 23 |
+| headroom | 81, 72 | 95, 90 | 2651, 240 | 2648, 2431 | 65, 53 | 1455, 681 | 108, 72 | 105, 71 |
+| dense-radio | 12, 12 | 12, 15 | 115, 19 | 243, 195 | 12, 9 | 422, 208 | 12, 10 | 15, 8 |
+| continent | 30, 26 | 72, 61 | 335, 92 | 824, 590 | 35, 29 | 446, 361 | 102, 72 | 51, 43 |
+| ordinary-day | 7, 9 | 73, 34 | 96, 37 | 169, 140 | 6, 6 | 102, 83 | 9, 8 | 9, 8 |
+| peak | 6, 6 | 8, 7 | 27, 7 | 77, 51 | 3, 2 | 38, 29 | 8, 5 | 5, 4 |
+| three-corridors | 6, 6 | 8, 7 | 29, 7 | 77, 55 | 6, 4 | 406, 230 | 32, 28 | 8, 5 |
+
+| live | cores | largest node, MB | delivered, % | worst 5 s, % | median age, ms | oldest, ms | held, thousand receptions/s |
+|---|---|---|---|---|---|---|---|
+| nation, 4 nodes, old | 9.39, 6.41, 16.76 | 1641, 1341, 1612 | 99.52, 97.35, 99.62 | 99.21, 96.22, 99.31 | 292, 245, 94 | 810, 943, 590 | 1930, 1713, 4118 |
+| new | 7.30, 7.65, 7.15 | 976, 1012, 1002 | 99.57, 99.63, 99.62 | 99.16, 99.27, 99.28 | 112, 114, 114 | 769, 359, 432 | 4115, 4114, 4107 |
+| peak-corridor, 3 nodes, old | 1.98, 1.96, 1.53 | 268, 263, 264 | 99.90, 99.86, 99.86 | 99.76, 99.64, 99.66 | 94, 87, 85 | 328, 287, 258 | 141, 140, 140 |
+| new | 1.24, 1.14, 1.00 | 238, 231, 235 | 99.92, 99.92, 99.92 | 99.78, 99.77, 99.81 | 105, 104, 102 | 289, 290, 296 | 140, 140, 141 |
+| continent, 24 nodes, old | timed out, 12.04, 17.05 | -, 850, 947 | -, 10.72, 98.11 | -, 6.18, 96.71 | -, 620, 201 | -, 1316, 713 | -, 759, 1134 |
+| new | 13.36, 15.85, 15.27 | 927, 836, 807 | 95.04, 98.71, 98.29 | 88.28, 97.18, 96.21 | 286, 193, 165 | 948, 578, 487 | 1088, 1366, 1434 |
+
+Sixteen of the eighteen live runs exited 0 with no broken promise, all nine new ones among them. The old continent hit `timeout 100` in run 1, and broke `no_silence` in run 2 (exit 1). No stage_bench run failed.
+
+Live ratios, new over old:
+- nation: cores 0.43 in pair 3, the only pair of equal spans; largest node 0.62 (medians).
+- peak-corridor: cores 0.58, largest node 0.89 (medians).
+- continent: receptions a core-second (held over cores) 1.41 in pair 3, the only usable pair.
+
+**How far to trust it.** The machine's host was contended in the first two old runs, which is when the old build failed on `continent` and fell behind on `nation`. The machine grew faster throughout, and the old build ran first in each pair.
+The gains in fits and in the large loads' tiles show in every pair. Those in lanes do not: 0.90 in the quietest pair of `nation`, where runs that shared a core gave about 0.7, and [the paired comparison](paired-comparison.md), whose builds ran minutes apart, 0.47. That is not explained.
+The peak's first 10 s, and the p99 of a step on `continent` and the peak, are worse than with 0.6.0. Neither build clearly keeps up with `continent` on 24 nodes of one machine.
