@@ -9,6 +9,7 @@ from typing import IO, Callable
 
 import digest
 import layout
+from load import PIPE_BYTES
 
 Reduce = Callable[[IO[bytes]], digest.Digest]
 READINGS: list[tuple[list[str], Reduce, str]] = [
@@ -18,7 +19,7 @@ READINGS: list[tuple[list[str], Reduce, str]] = [
 
 
 def audit(command: list[str], reduce: Reduce, out: Path) -> None:
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as source:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, pipesize=PIPE_BYTES) as source:
         assert source.stdout
         result = reduce(source.stdout)
     if source.returncode != 0:

@@ -7,6 +7,7 @@ seeded by its step from the `seq` before, so their order counts.
 """
 
 import argparse
+import itertools
 import json
 import multiprocessing
 import re
@@ -37,6 +38,7 @@ class Digest:
         self.buckets[bucket] = (old_count + count, old_checksum + checksum)
 
     def merge(self, other: "Digest") -> None:
+        self.error = self.error or other.error
         for bucket, (count, checksum) in other.buckets.items():
             self.add(bucket, count, checksum)
 
@@ -94,12 +96,14 @@ def of_chunk(chunk: bytes) -> Digest:
     return digest
 
 
-def of_receptions(stream: IO[bytes]) -> Digest:
+def of_receptions(stream: IO[bytes], part: int = 0, parts: int = 1) -> Digest:
+    """The parts of one stream, which several machines may digest, add up to the whole."""
     digest = Digest()
     stream.readline()
+    chunks = itertools.islice(whole_lines(stream), part, None, parts)
     with multiprocessing.Pool(WORKERS) as pool:
-        for part in pool.imap_unordered(of_chunk, whole_lines(stream)):
-            digest.merge(part)
+        for piece in pool.imap_unordered(of_chunk, chunks):
+            digest.merge(piece)
     return digest
 
 
@@ -131,8 +135,9 @@ def main() -> None:
     parser.add_argument("kind", choices=["receptions", "reports"])
     parser.add_argument("out", type=Path)
     options = parser.parse_args()
-    reduce = of_receptions if options.kind == "receptions" else of_reports
-    reduce(sys.stdin.buffer).save(options.out)
+    stream = sys.stdin.buffer
+    found = of_receptions(stream) if options.kind == "receptions" else of_reports(stream)
+    found.save(options.out)
 
 
 if __name__ == "__main__":

@@ -68,6 +68,8 @@ class Injector:
         self.cleared = True
         while self.wiped:
             name, before = self.wiped.popitem()
+            # Retention may have taken some from all of them since.
+            before = min(before, max(map(self.bed.block_bytes, self.bed.members.keys() - {name})))
             if (now := self.bed.block_bytes(name)) < REFILLED_SHARE * before:
                 raise Trouble(f"the all-clear came while {name} held {now} bytes of {before}")
         self.draw.shuffle(nodes)
@@ -164,7 +166,8 @@ class Injector:
         cores = self.draw.sample(sorted(os.sched_getaffinity(0)), len(groups))
         with self.logged(fault_log.OVERLOAD), ThreadPoolExecutor(len(groups)) as pool:
             until = time.time() + seconds
-            list(pool.map(lambda group, core: starve(group, core, share, until), groups, cores))
+            list(pool.map(lambda group, core: starve(group, {core}, min(share, 1), until),
+                          groups, cores))
 
     def add(self, zone: str | None = None) -> str:
         name = f"n{len(self.bed.zones) + 1}"
@@ -188,7 +191,10 @@ class Injector:
             pass
 
     def replace(self, name: str, seconds: float) -> None:
-        self.bed.members[name].kill()
+        lost = self.bed.members[name]
+        lost.kill()
+        for folder in (lost.folder, lost.folder.with_suffix(".old")):
+            shutil.rmtree(folder, ignore_errors=True)
         with self.logged("lose-machine", name):
             time.sleep(seconds)
             self.bed.enrol("replace-node", name)

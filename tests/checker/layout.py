@@ -15,6 +15,7 @@ FAULTS = "faults.csv"
 STEADY_FEED = "steady.jsonl"
 STATUS = "status.jsonl"
 TROUBLE = "trouble.txt"  # Why the injector could not go on, if it could not.
+ARCHIVE = "archive"  # Names its digests too. Nothing expires from it.
 
 # Of these there are several. The star is a name.
 ACKED = "acked-*.digest"  # Of each share of the stations.
@@ -25,6 +26,7 @@ VISITS = "visit-*.jsonl"
 LOGS = "*.log"  # Of the nodes and the consumers.
 
 STEADY_DIGEST = "steady.digest"  # Only on separate machines, where the feed stays behind.
+PARTS = ".part-*"  # Likewise, after a digest's name: each machine's share of it.
 
 # Only with two centres. The steady feed is then the joined one.
 CENTRES = ("centre-1", "centre-2")  # Each one's faults, status, feed, digests and logs.
@@ -68,5 +70,6 @@ def parser(description: str) -> argparse.ArgumentParser:
 def add_traffic_options(to: argparse.ArgumentParser) -> None:
     to.add_argument("--scenario", default="peak-corridor")
     to.add_argument("--disabled-stations", type=int, default=0, help="to add to the description")
+    to.add_argument("--retention", default="1h", help="of receptions and reports")
     to.add_argument("--seed", type=int, required=True)
     to.add_argument("--seconds", type=int, required=True)

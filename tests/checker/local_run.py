@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 from typing import Iterator
@@ -22,6 +23,7 @@ MOST_MACHINES = 40
 CALM_START_S = 25
 CALM_END_S = 45  # For the last round to end under load.
 BLIND_END_S = VERDICT_NS / layout.SECOND_NS + 2
+BETWEEN_ARCHIVES_S = 45
 SKIPPED = 77
 
 
@@ -56,6 +58,31 @@ def running(name: str, options: argparse.Namespace, bed: Testbed,
             yield process
         finally:
             process.terminate()
+
+
+@contextlib.contextmanager
+def archiving(options: argparse.Namespace, bed: Testbed) -> Iterator[None]:
+    """Keeps an archive up to date, so that what expires is compared too. A run may fail."""
+    ended = threading.Event()
+
+    def archive() -> None:
+        with open(options.record / "archive.txt", "ab") as log:
+            subprocess.run([*bed.outside, options.wam, "archive", f"--cluster={bed.file}",
+                            f"--to={time.time_ns()}", f"--out={bed.data / layout.ARCHIVE}"],
+                           stdout=log, stderr=log, check=False)
+
+    def repeat() -> None:
+        while not ended.wait(BETWEEN_ARCHIVES_S):
+            archive()
+
+    thread = threading.Thread(target=repeat)
+    thread.start()
+    try:
+        yield
+    finally:
+        ended.set()
+        thread.join()
+    archive()
 
 
 def fly(options: argparse.Namespace, bed: Testbed, drill: Drill) -> None:
@@ -93,18 +120,23 @@ def main() -> int:
     layout.add_traffic_options(parser)
     parser.add_argument("--drill", choices=DRILLS, default="mixed")
     parser.add_argument("--zones", help="a letter for each node, in place of the drill's own")
+    parser.add_argument("--archive", action="store_true", help="keep one, and check it too")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options.record = options.record.resolve()
     options.record.mkdir(parents=True)
     drill = DRILLS[options.drill]
     with (hosts_or_exit(MOST_MACHINES) as hosts,
-          Testbed(options, options.record, list(options.zones or drill.zones), hosts) as bed):
+          Testbed(options, options.record, list(options.zones or drill.zones), hosts) as bed,
+          archiving(options, bed) if options.archive else contextlib.nullcontext()):
         fly(options, bed, drill)
+    audit = [*script("audit", options), f"--wam={options.wam}"]
     with open(options.record / "audit.log", "wb") as log:
-        subprocess.run([*script("audit", options), f"--wam={options.wam}",
-                        *(machine.folder for machine in bed.members.values())],
+        subprocess.run([*audit, *(machine.folder for machine in bed.members.values())],
                        stderr=log, check=False)
+        if options.archive:
+            subprocess.run([*audit, bed.data / layout.ARCHIVE, f"--name={layout.ARCHIVE}"],
+                           stderr=log, check=False)
     status = subprocess.call(script("check", options))
     if status == 0:
         shutil.rmtree(bed.data)

@@ -10,7 +10,6 @@ import shutil
 import sys
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Callable
@@ -24,6 +23,7 @@ import fault_log
 import harness
 import layout
 import load
+import overload
 import separate_machines
 import watch
 from feed import Feed
@@ -118,6 +118,12 @@ def back_up(here: Machine, _: argparse.Namespace) -> None:
         shutil.copytree(here.data, here.old_disk)
 
 
+def starve(here: Machine, options: argparse.Namespace) -> None:
+    """Keeps the running node from running for part of the time, as a busy host does."""
+    overload.starve(int((here.data / "pid").read_text()), os.sched_getaffinity(0), options.share,
+                    time.time() + options.seconds)
+
+
 def send(here: Machine) -> None:
     part = here.plan.senders.index(here.host) + 1
     play = [here.kit.wam, "play", here.world, "--tape", "--connections-per-station",
@@ -167,13 +173,19 @@ def mark(here: Machine, options: argparse.Namespace) -> None:
         file.write(fault_log.Fault(int(start_ns), time.time_ns(), kind, tuple(nodes)).row())
 
 
-def digest_sent(here: Machine) -> None:
+def digest_part(command: list[str], whole: Path, readers: list[str], host: str) -> None:
+    """Each reads the whole stream, but a digest costs seven times as much as an export."""
+    reduce = partial(digest.of_receptions, part=readers.index(host), parts=len(readers))
+    audits.audit(command, reduce, layout.named(whole.parent, whole.name + layout.PARTS, host))
+
+
+def digest_sent(here: Machine, readers: list[str]) -> None:
     """Flies the run again, so that neither the tape nor the player is taken at its word."""
     with tempfile.TemporaryDirectory() as world:
         Path(world, "truth.csv").symlink_to(os.devnull)
         Path(world, "receptions.csv").symlink_to("/dev/stdout")
-        audits.audit(here.simulate(here.start_s(), "--out", world, "--overwrite"),
-                     digest.of_receptions, here.out / layout.SENT)
+        digest_part(here.simulate(here.start_s(), "--out", world, "--overwrite"),
+                    here.out / layout.SENT, readers, here.host)
 
 
 def judge_service(here: Machine) -> None:
@@ -192,19 +204,20 @@ def judge_service(here: Machine) -> None:
 
 
 def audit(here: Machine, _: argparse.Namespace) -> None:
-    """The senders read history through the cluster, and the consumer judges what it got."""
+    """Reads history through the cluster, once its last node is stopped. That machine replays."""
+    half = (len(here.plan.senders) + 1) // 2
+    flyers, exporters = here.plan.senders[:half], [*here.plan.senders[half:], here.plan.consumer]
+    if here.host in flyers:
+        digest_sent(here, flyers)
+    for verb, reduce, pattern in audits.READINGS:
+        command = [str(here.kit.wam), *verb, f"--cluster={here.cluster('archivist')}"]
+        out = layout.named(here.out, pattern, "cluster")
+        if pattern == layout.EXPORTS and here.host in exporters:
+            digest_part(command, out, exporters, here.host)
+        elif pattern != layout.EXPORTS and here.host == here.plan.centres[0][-1]:
+            audits.audit(command, reduce, out)
     if here.host == here.plan.consumer:
         judge_service(here)
-    if here.host not in here.plan.senders:
-        return
-    cluster = f"--cluster={here.cluster('archivist')}"
-    jobs = [partial(audits.audit, [str(here.kit.wam), *verb, cluster], reduce,
-                    layout.named(here.out, pattern, "cluster"))
-            for verb, reduce, pattern in audits.READINGS] + [partial(digest_sent, here)]
-    with ProcessPoolExecutor() as pool:
-        own = jobs[here.plan.senders.index(here.host)::len(here.plan.senders)]
-        for job in [pool.submit(job) for job in own]:
-            job.result()
 
 
 def judge(options: argparse.Namespace) -> None:
@@ -213,6 +226,8 @@ def judge(options: argparse.Namespace) -> None:
         record = Path(name)
         for folder in options.folders:
             shutil.copytree(folder, record, dirs_exist_ok=True)
+        for whole in (record / layout.SENT, layout.named(record, layout.EXPORTS, "cluster")):
+            digest.Digest.sum_of(record.glob(whole.name + layout.PARTS)).save(whole)
         service = (record / SERVICE).read_text().splitlines()
         verdicts = compare_digests(record, digest.Digest.load(record / layout.STEADY_DIGEST))
         status = check.show([*verdicts, no_breakdown(record)], service)
@@ -237,6 +252,9 @@ def main() -> None:
     on_a_machine(run).add_argument("--start", type=int, required=True,
                                    help="in seconds since 1970, some 20 s ahead")
     on_a_machine(node).add_argument("--disk", choices=("same", "empty", "old"), default="same")
+    starving = on_a_machine(starve)
+    starving.add_argument("share", type=float, help="of the time, in which it may run")
+    starving.add_argument("seconds", type=float)
     marking = on_a_machine(mark)
     marking.add_argument("kind", nargs="?", help="such as kill, pause, cut-off or empty-disk")
     marking.add_argument("nodes", nargs="*", help="such as n1")

@@ -21,6 +21,8 @@ DUE_NS = 3 * layout.SECOND_NS  # From a verdict of fit to the first report.
 STALL_NS = 750 * layout.MILLISECOND_NS  # From a tick to its reports; more makes the service unfit.
 THINNED_PERCENT = 90  # Of due intervals delivered; a controller would notice fewer.
 REFILLED_KINDS = ("empty-disk", "lose-machine")
+LEFT_RUNNING_KINDS = ("cut-off", "pause", "cut-from-peers", "one-way", "stall", "slow-disk",
+                      "slow-syncs", "kill-etcd")
 ABSENT_KINDS = ("kill", "power-loss", "old-disk", "cut-off", "pause", *REFILLED_KINDS)
 
 
@@ -73,11 +75,12 @@ def half_empty(answers: Answers, fault: Fault, faults: list[Fault]) -> Flags:
     That is under half of what it held before, and of what another node holds now. Half leaves room
     for retention, and for copies that were spare. A node measures its disk only every few seconds,
     so a low figure proves this up to the answer in which it first appears. The node's next
-    fault ends the proof, since it starts again with a figure of 0.
+    restart ends the proof, since it starts again with a figure of 0.
     """
     name = fault.nodes[0]
     next_ns = min((other.start_ns for other in faults
-                   if other.start_ns > fault.start_ns and name in other.nodes), default=2**62)
+                   if other.start_ns > fault.start_ns and name in other.nodes
+                   and other.kind not in LEFT_RUNNING_KINDS), default=2**62)
     before, last, first_place = 0, -1, len(answers.all)
     wrong = np.zeros(len(answers.all), bool)
     for place, answer in enumerate(answers.all):

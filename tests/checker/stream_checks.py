@@ -26,6 +26,8 @@ def compare(promise: str, expected: Digest, paths: list[Path], describe: Callabl
         # Retention goes by the tick that saved a reception, so what came late outlasts its second.
         whole = [key for key in found.buckets if found.count(key) >= expected.count(key)]
         whole_from = min([kept_from, min(found.buckets, default=0) + RAGGED_BUCKETS, *whole])
+        if path.stem.endswith(layout.ARCHIVE):
+            whole_from = 0
         differences = [f"{describe(key)}: {found.count(key)} lines for {expected.count(key)}"
                        for key in found.differences(expected)
                        if key >= whole_from or found.count(key) >= expected.count(key)]

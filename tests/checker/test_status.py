@@ -39,6 +39,12 @@ class StatusTest(RecordTest):
         self.watch((20, nodes(1000)), (21, nodes(10) | AWAY), (22, nodes(10)), (23, nodes(900)))
         self.assert_breaks()
 
+    def test_only_a_restart_ends_the_proof_of_a_refill(self) -> None:
+        for kind, broken in (("pause", ["all_clear"]), ("kill", [])):
+            self.log(self.fault(20.2, 20.8, "empty-disk", "n1"), self.fault(22.2, 22.8, kind, "n1"))
+            self.watch((20, nodes(1000)), (21, nodes(10) | AWAY), (22, nodes(10)), (23, nodes(0)))
+            self.assert_breaks(*broken)
+
     def test_a_verdict_that_is_fit_while_blind(self) -> None:
         self.log(self.fault(20, 40, "stations-away"))
         self.silence(20, 40)

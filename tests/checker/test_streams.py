@@ -22,6 +22,18 @@ class StreamTest(RecordTest):
         self.visit(lines_of(self.reports[200:220]))
         self.assert_breaks()
 
+    def test_the_parts_of_a_stream_add_up_to_it(self) -> None:
+        text = b"".join(self.rows)
+        parts = [digest.of_receptions(io.BytesIO(text), part, 3) for part in range(3)]
+        self.assertTrue(all(part.total() for part in parts))
+        total = digest.Digest()
+        for part in parts:
+            total.merge(part)
+        self.assertEqual(total, digest.Digest.load(self.record / layout.SENT))
+        total.merge(digest.Digest(error="wam export exited with 2"))
+        total.save(layout.named(self.record, layout.EXPORTS, "b"))
+        self.assert_breaks("saved_once")
+
     def test_a_reception_that_was_never_acknowledged(self) -> None:
         self.export(self.rows[:-1])
         layout.named(self.record, layout.EXPORTS, "a").unlink()
@@ -79,6 +91,13 @@ class StreamTest(RecordTest):
         self.watch((49, {"receptions_retention_s": 15}))
         self.assert_breaks()
         self.watch((49, {"receptions_retention_s": 35}))
+        self.assert_breaks("saved_once")
+
+    def test_retention_excuses_nothing_in_an_archive(self) -> None:
+        self.export(self.rows[:1] + self.rows[len(self.rows) // 2:])
+        self.watch((49, {"receptions_retention_s": 15}))
+        layout.named(self.record, layout.EXPORTS, "b").rename(
+            layout.named(self.record, layout.EXPORTS, layout.ARCHIVE))
         self.assert_breaks("saved_once")
 
     def test_a_consumer_that_got_two_reports_swapped(self) -> None:

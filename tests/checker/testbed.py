@@ -63,7 +63,8 @@ class Testbed(contextlib.ExitStack):
         places = [f"--node={self.place(name, number)}"
                   for number, name in enumerate(self.zones, hosts_taken + 1)]
         subprocess.run([self.wam, "init", self.file.parent, "--network", network, "--disk-gb=1000",
-                        "--retention=1h", "--report-retention=1h", *places], check=True,
+                        f"--retention={options.retention}",
+                        f"--report-retention={options.retention}", *places], check=True,
                        stdout=subprocess.DEVNULL)
         for name in self.zones:
             self.install(name, self.file.parent / "bundles" / name)
