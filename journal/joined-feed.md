@@ -139,7 +139,7 @@ With one cluster each output has its own connections, and catches up from the cl
 | `peak-corridor`: none; killed; cut; halves | 3 | 99.87%, 99.91%, 99.86%, 97.77% | 601 ms | 0, 0, 2, 0 |
 
 None had a reply twice, a time that fell, a second target, a renumbered track, or a line that its centre's replay lacked. With times 300 ms apart the centres' slots are too, and the scorer fits one grid to each aircraft.
-A restart costs the 0.5 s that keeps it from repeating. [Later runs](two-layouts.md#faults-of-two-centres) cover more faults.
+A restart after a kill costs the 0.5 s that keeps it from repeating. [Later runs](two-layouts.md#faults-of-two-centres) cover more faults.
 
 ## The rules of a dispute in 0.5.0
 

@@ -149,7 +149,7 @@ class JoinedRecord {
 
   struct Feed {
     explicit Feed(const std::function<SteadyTime()>& clock)
-        : picture({}, 0s, clock),
+        : picture({}, {}, 0s, clock),
           lines{FanOut(clock, FanOut::Wants::kToKeepUp), FanOut(clock, FanOut::Wants::kToKeepUp)} {
       picture.on_synced(picture.to_save().reserved);
       cluster::Welcome welcome;

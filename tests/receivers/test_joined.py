@@ -1,6 +1,5 @@
 """What a feed of two centres sends in each format, while a centre dies and the feed restarts."""
 
-import collections
 import json
 import os
 import shutil
@@ -39,6 +38,8 @@ class Joined(OnCluster):
     def test_every_output_has_one_picture_through_a_loss_and_a_restart(self):
         pcap, file = self.folder / "feed.pcap", self.folder / "feed.ast"
         self.start(WAM, "play", self.flight, *self.to_both)
+        alone = self.folder / "second.jsonl"
+        self.start(WAM, "feed", "--cluster", self.second.file, out=alone)
         with asterix_capture.Capture(pcap) as capture:
             outputs = ("--asterix-udp", capture.address, "--asterix-file", file, "--format", "none",
                        "--sbs", BASE_PORT + 30, "--joined-file", self.record)
@@ -70,11 +71,23 @@ class Joined(OnCluster):
         # A track of the display is a name there, so one that was renumbered would be one more.
         targets = {line["target"] for line in recorded}
         self.assertEqual(len({line["target"] for line in displayed}), len(targets))
-        eras = collections.defaultdict(set)
-        for line in recorded:
-            eras[line["target"]].add((line["time_ns"] > lost_ns) + (line["time_ns"] > stopped_ns))
-        mode_ac = [seen for target, seen in eras.items() if target[0] == "~" and 0 in seen]
-        self.assertGreater(mode_ac.count({0, 1, 2}), 0.9 * len(mode_ac))
+
+        # An aircraft en route may fill its slots with no report for 6 s, so the survivor's own feed
+        # says which Mode A/C targets are due in each era. All must come, under their old names.
+        def eras(lines, name):
+            return {(line[name], (line["time_ns"] > lost_ns) + (line["time_ns"] > stopped_ns))
+                    for line in lines if line[name][0] == "~"}
+
+        names = {name for name, era in eras(recorded, "target") if era == 0}
+        last_seq = max(line["seq"] for line in recorded if line["centre"] == 2)
+        own = [line for line in map(json.loads, alone.read_text().split("\n")[:-1])
+               if line["seq"] <= last_seq]
+        made = eras(own, "target")
+        due = {(target, era) for target, era in made if era > 0 and (target, 0) in made}
+        kept = [line for line in recorded if line["centre"] == 2 and line["target"] in names]
+        self.assertEqual(due - eras(kept, "centre_target"), set())
+        self.assertGreater(len(names), 5)
+        self.assertGreater(len(due), 1.5 * len(names))
 
         states = [(received_ns, record["019_550_NOGO"][0])
                   for received_ns, record in asterix_capture.records(pcap)

@@ -30,6 +30,8 @@ class Inlets {
   const LiveFeedOptions& options_;
   std::array<CentreBundle, 2> bundles_;
   StateFile state_;
+  std::optional<Handover> taken_over_;
+  Handover heard_;  // Each centre's task sets its own as it ends, and the saver ends after them.
   Picture picture_;
 };
 

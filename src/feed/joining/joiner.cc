@@ -16,7 +16,8 @@ namespace {
 constexpr Duration kSetBackBy = 2s;
 // Of the promised 1.5 s, as a centre leaves the rest for its own way.
 constexpr Duration kOldestFill = engine::kOldestReport + Joiner::kChance;
-constexpr Duration kLongestWait = 5s;  // For a silent centre that the other may not replace.
+constexpr Duration kOldestTakenOver = 1s;  // It has yet to connect.
+constexpr Duration kLongestWait = 5s;      // For a silent centre that the other may not replace.
 // Just after a change of centre, the new one's status may be of the same second as the last.
 constexpr Duration kLeastBetweenStatuses = 500ms;
 
@@ -57,8 +58,9 @@ std::optional<Joined::Lead> lead_if(bool is_preferred, Joined::Lead lead) {
 
 }  // namespace
 
-// A feed before this one may have shown any earlier reply, by either centre's time.
-Joiner::Joiner(std::function<void(Joined)> sink, SteadyTime now, TrackMemory memory)
+// A feed before this one may have shown any earlier reply, by either centre's time. Its tracks say
+// which it did, unless sites that differ kept them from being paired.
+Joiner::Joiner(std::function<void(Joined)> sink, SteadyTime now, TrackMemory memory, Recall recall)
     : sink_(std::move(sink)),
       shows_from_(now + Skew::kLargestUnknown),
       centres_(centres_in(memory, now, shows_from_)),
@@ -69,6 +71,9 @@ Joiner::Joiner(std::function<void(Joined)> sink, SteadyTime now, TrackMemory mem
       heard_(now),
       resumed_(now) {
   tracks_.prefer(preferred());
+  if (recall == Recall::kWhole && !arbiter_.sites_differ()) {
+    shows_from_ = now - kOldestTakenOver;
+  }
 }
 
 TrackMemory Joiner::to_save() {

@@ -34,13 +34,17 @@ struct Joined {
   std::optional<Lead> lead;  // Unless it only fills in.
 };
 
+// Whether a memory has all that the feed before this one showed.
+enum class Recall : std::uint8_t { kPartial, kWhole };
+
 class Joiner {
  public:
   // How much later than the other the preferred centre may make its report of a reply.
   static constexpr Duration kChance = 150ms;
 
   // `memory` may be that of a feed before this one.
-  Joiner(std::function<void(Joined)> sink, SteadyTime now, TrackMemory memory = {});
+  Joiner(std::function<void(Joined)> sink, SteadyTime now, TrackMemory memory = {},
+         Recall recall = Recall::kPartial);
   Joiner(const Joiner&) = delete;
   Joiner& operator=(const Joiner&) = delete;
 

@@ -1,5 +1,5 @@
 // Which targets of the two centres are shown as one aircraft.
-#include <gtest/gtest-spi.h>
+#include <cstdlib>
 
 #include "feed/joining/test_joining.h"
 
@@ -106,15 +106,102 @@ TEST_F(Joining, ALoneAircraftWithNoCodesKeepsItsIdThroughAChangeOfCentre) {
   EXPECT_EQ(missed_slots(lone, 1, 2s), 0);
 }
 
-// journal/bugs/codeless-target-lost-at-a-change-of-centre.md
-TEST(KnownBug, ATargetWithCodesAtOnlyOneCentreIsRenamedAtAChangeOfCentre) {
-  TestSky lone(1, 0);
-  lone.aircraft = {{false, 0, 04410, 6000, -5000, 0, 80}};
-  lone.faults[1].lacks_codes_of = {0};
-  lone.run_for(10s);
-  lone.faults[0].is_dead = true;
-  lone.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(renamings(lone), 0), "renamings");
+TEST_F(Joining, ATargetWithCodesAtOnlyOneCentreKeepsItsIdThroughAChangeOfCentre) {
+  // A height pairs it at once, and without one its flight does.
+  for (const auto& [height_sigma_m, lost_at] : {std::pair(0.0, 10s), std::pair(30.0, 2s)}) {
+    TestSky lone(1, 0);
+    lone.aircraft = {{false, 0, 04410, 6000, -5000, 0, 80, 0, 0, height_sigma_m}};
+    lone.faults[1].lacks_codes_of = {0};
+    lone.run_for(lost_at);
+    lone.faults[0].is_dead = true;
+    lone.run_for(20s);
+    EXPECT_EQ(renamings(lone), 0);
+    EXPECT_EQ(missed_slots(lone, 1, 1s), 0);
+  }
+}
+
+// Sixty Mode A/C aircraft. Twenty are lone, and the rest fly in twos: 1,000 ft above each other, or
+// 200 to 400 m abreast. Each centre finds each one's codes at a time of its own, or never.
+// At first it shows just one of a pair: for up to 3 s, or 30 s if heights or places tell them
+// apart.
+struct CodelessSky {
+  static constexpr std::size_t kLone = 20;
+
+  explicit CodelessSky(std::uint64_t seed) : sky(seed, 40) {
+    for (std::size_t i = 0; i < 40; ++i) {
+      TestSky::Aircraft& it = sky.aircraft[i];
+      it.has_mode_s = false;
+      it.turn_per_s = i < kLone ? it.turn_per_s : 0;
+      it.height_sigma_m = sky.uniform(0, 1) < 0.25 ? 0 : sky.uniform(15, i < kLone ? 90 : 45);
+      if (i >= kLone) {
+        add_mate(i);
+      }
+    }
+    for (auto& times : codes_from) {
+      for (std::size_t i = 0; i < sky.aircraft.size(); ++i) {
+        times.push_back(sky.uniform(0, 1) < 0.2 ? 1e9 : sky.uniform(0, 12));
+      }
+    }
+  }
+
+  void add_mate(std::size_t of) {
+    TestSky::Aircraft mate = sky.aircraft[of];
+    const bool is_stacked = of % 2 == 0;
+    mate.squawk = *mate.squawk + (of % 4 < 2 ? 0 : 0100);
+    mate.altitude_ft += is_stacked ? 1000 : 0;
+    mate.east_m += is_stacked ? 20 : sky.uniform(200, 400);
+    const double longest_s = is_stacked && mate.height_sigma_m == 0 ? 3 : 30;
+    for (auto& times : shown_from) {
+      times[sky.uniform(0, 1) < 0.5 ? of : sky.aircraft.size()] = sky.uniform(0, longest_s);
+    }
+    sky.aircraft.push_back(mate);
+  }
+
+  void run_until(double end_s) {
+    for (; to_seconds(sky.now) < end_s; sky.run_for(100ms)) {
+      for (const CentreIndex centre : {0, 1}) {
+        TestSky::Faults& faults = sky.faults[centre];
+        faults.doubts = faults.lacks_codes_of = {};
+        for (std::size_t i = 0; i < sky.aircraft.size(); ++i) {
+          if (to_seconds(sky.now) < shown_from[centre][i]) {
+            faults.doubts.insert(i);
+          }
+          if (to_seconds(sky.now) < codes_from[centre][i]) {
+            faults.lacks_codes_of.insert(i);
+          }
+        }
+      }
+    }
+  }
+
+  TestSky sky;
+  std::array<std::vector<double>, 2> codes_from;
+  std::array<std::array<double, 60>, 2> shown_from{};
+};
+
+// WAM_JOINING_SEEDS gives more.
+TEST_F(Joining, LoneTargetsKeepTheirIdsAndNeighboursNeverSwapWhateverCodesTheCentresLack) {
+  const char* const more = std::getenv("WAM_JOINING_SEEDS");
+  const std::uint64_t seeds = more != nullptr ? std::stoull(more) : 60;
+  std::size_t lone_renamed = 0;
+  for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+    CodelessSky world(seed);
+    world.sky.faults[0].cut = {1, 11};
+    world.run_until(world.sky.uniform(6, 20));
+    world.sky.faults[0].is_dead = true;
+    world.run_until(40);
+    std::map<engine::Target, std::size_t> bearers;
+    std::set<std::pair<std::size_t, engine::Target>> lone_names;
+    for (const Line& line : world.sky.lines) {
+      ASSERT_EQ(bearers.try_emplace(line.report.target, line.aircraft).first->second, line.aircraft)
+          << "seed " << seed;
+      if (line.aircraft < CodelessSky::kLone) {
+        lone_names.emplace(line.aircraft, line.report.target);
+      }
+    }
+    lone_renamed += lone_names.size() - CodelessSky::kLone;
+  }
+  EXPECT_LE(lone_renamed, seeds * CodelessSky::kLone / 50);
 }
 
 TEST_F(Joining, TwoAircraftOnOneAddressKeepTheirNames) {

@@ -153,11 +153,13 @@ class Picture::Tap final : public Supply {
   engine::TickNumber next_ = 1;
 };
 
-Picture::Picture(TrackMemory memory, Duration patience, std::function<SteadyTime()> clock)
+Picture::Picture(TrackMemory memory, Recall recall, Duration patience,
+                 std::function<SteadyTime()> clock)
     : run_(random_id()),
       patience_(patience),
       clock_(std::move(clock)),
-      joiner_([this](Joined joined) { add(std::move(joined)); }, clock_(), std::move(memory)) {}
+      joiner_([this](Joined joined) { add(std::move(joined)); }, clock_(), std::move(memory),
+              recall) {}
 
 std::unique_ptr<Consumer> Picture::input(CentreIndex centre, const FanOut& feed) {
   return std::make_unique<Input>(*this, centre, feed);

@@ -21,8 +21,8 @@ class Picture {
 
   // A tick with a new track waits until that has been written, or for `patience`. So a disk that
   // stalls costs the outputs only that, and not at each tick.
-  explicit Picture(TrackMemory memory, Duration patience = 30ms,
-                   std::function<SteadyTime()> clock = net::steady_now);
+  Picture(TrackMemory memory, Recall recall, Duration patience = 30ms,
+          std::function<SteadyTime()> clock = net::steady_now);
 
   // These must not outlive the picture. `feed` is that of the centre, which the result is added to.
   [[nodiscard]] std::unique_ptr<Consumer> input(CentreIndex centre, const FanOut& feed);

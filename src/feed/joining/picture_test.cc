@@ -11,7 +11,7 @@ namespace wam::feed::joining {
 namespace {
 
 struct Shown {
-  explicit Shown(Duration patience) : picture({}, patience) {
+  explicit Shown(Duration patience) : picture({}, {}, patience) {
     picture.on_synced(picture.to_save().reserved);
     centre.add(picture.input(0, centre));
     centre.on_welcome({});

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "feed/envelopes.h"
+#include "feed/feed_file.h"
 #include "net/loop.h"
 
 namespace wam::feed::joining {
@@ -21,6 +22,18 @@ constexpr Format kStateFormat{{'W', 'J', 'S'}, 5, Versions::kEditions};
 struct Stored {
   WallTime time;  // Of the last tick in `memory`.
   TrackMemory memory;
+};
+
+constexpr Format kNoteFormat{{'W', 'J', 'H'}, 1};
+
+struct Note {
+  Digest of_state = 0;
+  Handover handover;
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.of_state, self.handover);
+  }
 };
 
 // As 0.5.0 wrote it, with values of edition 4. Its disputes were over aircraft, not stations.
@@ -222,6 +235,32 @@ void StateFile::end_saving() {
   real_file_system().rename(draft_path(), path_);
   file_ = std::move(file);
   reserved_before_ = std::exchange(reserved_, reserved_in_draft_);
+}
+
+void StateFile::hand_over(const Handover& handover) const try {
+  const Note note{digest(bytes_in(path_)), handover};
+  if (const Bytes start = start_of(note_path()); start == Bytes(start.size())) {  // Else another's.
+    real_file_system().create(note_path())->append(pack(kNoteFormat, note));
+  }
+} catch (const Error& error) {
+  spdlog::warn("{}", error.what());
+}
+
+std::optional<Handover> StateFile::take_over() const try {
+  constexpr Duration kLongestAway = 750ms;
+  auto note = unpack<Note>(kNoteFormat, bytes_in(note_path()));
+  if (std::error_code kept;
+      !note || !remove(note_path(), kept) || note->of_state != digest(bytes_in(path_))) {
+    return std::nullopt;
+  }
+  for (Heard& heard : note->handover) {
+    if (std::chrono::abs(machine_time() - heard.at) > kLongestAway) {
+      heard = {};
+    }
+  }
+  return note->handover;
+} catch (const Error&) {
+  return std::nullopt;
 }
 
 void StateFile::add(TrackMemory news) {

@@ -7,10 +7,19 @@
 #include <future>
 #include <memory>
 
+#include "feed/bookmark.h"
 #include "feed/joining/tracks.h"
 #include "recording/file_system.h"
 
 namespace wam::feed::joining {
+
+// How far a feed has heard one centre.
+struct Heard {
+  std::uint64_t cluster = 0;
+  std::optional<Bookmark> reached;
+  MachineTime at;
+};
+using Handover = std::array<Heard, 2>;
 
 class StateFile {
  public:
@@ -28,12 +37,17 @@ class StateFile {
   void begin_saving(TrackMemory memory);
   [[nodiscard]] bool is_saving() const { return draft_.valid(); }
   void add(TrackMemory news);
+  // After the last save, which has all that was shown. The next feed does without it if it fails.
+  void hand_over(const Handover& handover) const;
+  // Only once, since the taker may be killed. It has no bookmark that is too old to go on from.
+  [[nodiscard]] std::optional<Handover> take_over() const;
   // The track numbers that stay reserved whenever the power is lost. Call save() first.
   [[nodiscard]] std::uint32_t reserved() const { return std::min(reserved_, reserved_before_); }
 
  private:
   [[nodiscard]] std::filesystem::path draft_path() const { return path_.string() + ".new"; }
   [[nodiscard]] std::filesystem::path spare_path() const { return path_.string() + ".before"; }
+  [[nodiscard]] std::filesystem::path note_path() const { return path_.string() + ".stop"; }
   [[nodiscard]] bool try_lock();  // False if another feed has it.
   void end_saving();
 

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/scratch_folder.h"
+#include "feed/feed_file.h"
 #include "net/loop.h"
 
 namespace wam::feed::joining {
@@ -57,6 +58,18 @@ TEST(StateFile, NoOtherFileIsWrittenOver) {
   std::filesystem::create_directory(folder.path() / "folder");
   EXPECT_THROW(StateFile(folder.path() / "folder", {}), Error);
   EXPECT_TRUE(StateFile(folder.write("empty", ""), {}).load().tracks.empty());
+}
+
+TEST(StateFile, AHandoverIsTakenOnceAndOnlyWithTheSaveThatItFollowed) {
+  const ScratchFolder folder;
+  StateFile file({}, folder.path());
+  file.save(with_track(1));
+  file.hand_over({Heard{7, Bookmark{}, machine_time(2s)}, Heard{}});
+  EXPECT_FALSE(file.take_over().value()[0].reached);
+  EXPECT_FALSE(file.take_over());
+  file.hand_over({});
+  file.add(with_track(2));
+  EXPECT_FALSE(file.take_over());
 }
 
 TEST(StateFile, OneThatIsDamagedIsRefusedUntilItsNumbersHaveRested) {

@@ -30,6 +30,7 @@ class TestSky {
     double speed_m_per_s = 0;
     double heading = 0;
     double turn_per_s = 0;
+    double height_sigma_m = 0;  // With none, its reports have no height.
   };
 
   // All can be changed at any time.
@@ -93,9 +94,18 @@ class TestSky {
   // With what was saved up to 2 s ago and the news since, and read back.
   void start_feed() { start_feed(saved_); }
 
-  void start_feed(const TrackMemory& memory) {
-    joiner.emplace(sink(), steady(now),
-                   serial::decode<TrackMemory>(serial::encode(memory)).value());
+  // With all that it knew, and from the ticks that it had reached.
+  void hand_over_feed(Duration away) {
+    stop_feed();
+    feed_stalls = true;
+    run_for(away);
+    feed_stalls = false;
+    start_feed(saved_, Recall::kWhole);
+  }
+
+  void start_feed(const TrackMemory& memory, Recall recall = Recall::kPartial) {
+    joiner.emplace(sink(), steady(now), serial::decode<TrackMemory>(serial::encode(memory)).value(),
+                   recall);
     for (const CentreIndex centre : {0, 1}) {
       told_[centre].reset();
       if (!edited_[centre] && (!faults[centre].is_dead || !own_networks[other_than(centre)])) {
@@ -103,8 +113,9 @@ class TestSky {
       }
       // A centre that lags has a present of its own.
       auto& owed = centres_[centre].on_the_way;
-      std::erase_if(
-          owed, [&](const auto& tick) { return now - tick.made > 200ms + faults[centre].late; });
+      std::erase_if(owed, [&](const auto& tick) {
+        return recall == Recall::kPartial && now - tick.made > 200ms + faults[centre].late;
+      });
     }
   }
 
@@ -299,6 +310,11 @@ class TestSky {
                           .velocity = engine::Velocity{cm(it.speed_m_per_s * std::sin(it.heading)),
                                                        cm(it.speed_m_per_s * std::cos(it.heading))},
                           .accuracy = {800, 500}};
+    if (it.height_sigma_m > 0) {
+      const double noise = uniform(-1, 1) + uniform(-1, 1) + uniform(-1, 1);
+      report.height_dm = 10 * (it.altitude_ft * kMetresPerFoot + noise * it.height_sigma_m);
+      report.accuracy.height_cm = 100 * it.height_sigma_m;
+    }
     if (faults[centre].lacks_codes_of.contains(reply.aircraft)) {
       report.pressure_alt_ft.reset();
       report.squawk.reset();

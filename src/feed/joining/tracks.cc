@@ -7,6 +7,7 @@
 
 #include "engine/publishing/ledger.h"
 #include "engine/publishing/shown_places.h"
+#include "geo/maths.h"
 #include "radio/mode_ac.h"
 
 namespace wam::feed::joining {
@@ -14,7 +15,9 @@ namespace {
 
 using engine::Ledger;
 using engine::Target;
+using maths::square;
 
+constexpr double kNever = -std::numeric_limits<double>::infinity();
 constexpr double kOneAircraftLogOdds = 3;  // 20 to 1. Below evens, two are parted again.
 // An address that neither centre finds shared is one aircraft, unless centres with the same sites
 // hear it far apart at one time. So neither an absence nor a centre that is wrong makes a twin.
@@ -64,26 +67,72 @@ bool have_other_squawks(const Track& track) {
          one->state.squawk != two->state.squawk;
 }
 
-// The aircraft of a stack share a place, so it takes a code to pair two Mode A/C targets.
+bool share_a_place(const engine::TrackState& a, engine::TrackState b) {
+  b.squawk.reset();
+  b.pressure_alt_ft.reset();
+  return engine::match_log_odds(a, b) > 0;
+}
+
+// For two whose squawks do not differ.
 bool share_a_code(const engine::TrackState& a, const engine::TrackState& b) {
-  if (a.squawk && b.squawk && a.squawk != b.squawk) {
-    return false;
-  }
   const bool is_discrete = a.squawk && (*a.squawk & 077) != 0;
   return (a.pressure_alt_ft && b.pressure_alt_ft) ||
          (a.squawk && b.squawk && (is_discrete || a.pressure_alt_ft == b.pressure_alt_ft));
 }
 
-// A first report has no codes, and level flight with a squawk that reads as an altitude never does.
-// Centres with other stations may each have another aircraft of a stack.
-bool can_share_no_code(const View& a, const View& b) {
-  return a.codeless_from != 0 && a.codeless_from == b.codeless_from;
+// The log odds that they are at one level, and not 1,000 ft or more apart.
+double level_log_odds(const Sighting& a, const Sighting& b) {
+  constexpr double kLevelM = 1000 * kMetresPerFoot;
+  constexpr double kClimbMPerS = 10;
+  constexpr int kNextLevelFromFt = 900;
+  if (a.state.pressure_alt_ft && b.state.pressure_alt_ft) {
+    return std::abs(*a.state.pressure_alt_ft - *b.state.pressure_alt_ft) < kNextLevelFromFt
+               ? 0
+               : kNever;
+  }
+  if (!a.height || !b.height) {
+    return 0;
+  }
+  const double apart_m = std::abs(a.height->value_m - b.height->value_m);
+  const double variance_m2 = square(a.height->sigma_m) + square(b.height->sigma_m) +
+                             square(kClimbMPerS * to_seconds(a.state.time - b.state.time));
+  return (square(std::max(kLevelM - apart_m, 0.0)) - square(apart_m)) / (2 * variance_m2);
+}
+
+// The older a report, the more would fit it. So it is held against the nearest in time.
+Sighting closest_to(WallTime time, const View& view) {
+  Sighting closest{view.state, view.height};
+  for (const Sighting& each : view.earlier) {
+    if (std::chrono::abs(each.state.time - time) < std::chrono::abs(closest.state.time - time)) {
+      closest = each;
+    }
+  }
+  if (!closest.state.pressure_alt_ft) {
+    closest.state.pressure_alt_ft = view.state.pressure_alt_ft;
+  }
+  return closest;
+}
+
+void carry_on(View& before, bool has_witness, View& view) {
+  constexpr std::size_t kMostEarlier = 2 * kOnDisplayFor / 1s;
+  view.companion = before.companion;
+  view.shown = before.shown;
+  view.since = std::min(before.since, view.since);
+  if (!is_mode_ac(view.target) || !before.is_evidence) {
+    return;
+  }
+  view.earlier = std::move(before.earlier);
+  if (has_witness && before.ruling == Ruling::kBelieved) {
+    if (view.earlier.size() == kMostEarlier) {
+      view.earlier.erase(view.earlier.begin());
+    }
+    view.earlier.push_back({before.state, before.height});
+  }
 }
 
 // The log odds that `report`, which made `view`, is of the aircraft in `theirs`.
 double log_odds(const engine::Report& report, const View& view, const View& theirs,
                 Suspicion suspicion) {
-  constexpr double kNever = -std::numeric_limits<double>::infinity();
   if (theirs.target.kind != view.target.kind || are_on_other_levels(view, theirs)) {
     return kNever;
   }
@@ -275,16 +324,15 @@ std::vector<Tracks::Key> Tracks::around(const Cell& cell) const {
   return keys;
 }
 
-// No third track is where `view` is, as one of a stack would be.
+// No third track is where `view` is, as one of a stack would be. One that was lost may still be.
 bool Tracks::are_alone(const Track& one, const Track& two, const View& view) const {
-  engine::TrackState place = view.state;
-  place.squawk.reset();
-  place.pressure_alt_ft.reset();
   return std::ranges::none_of(around(cell_of(view)), [&](Key key) {
     const Track& third = memory_.tracks.at(key);
     const auto is_there = [&](CentreIndex centre) {
-      return is_followed(third, centre) &&
-             engine::match_log_odds(third.views[centre]->state, place) > 0;
+      return third.views[centre] &&
+             (is_followed(third, centre) || are_told_apart(third, one) ||
+              are_told_apart(third, two)) &&
+             share_a_place(third.views[centre]->state, view.state);
     };
     return &third != &one && &third != &two && (is_there(0) || is_there(1));
   });
@@ -324,14 +372,51 @@ std::optional<Tracks::Key> Tracks::partner_of(CentreIndex centre, const engine::
     const double odds = is_alike ? log_odds_or_as_shown(report, view, *theirs, suspicion)
                                  : engine::match_log_odds(theirs->state, view.state);
     if (odds >= best_odds) {
-      const bool is_sure =
-          is_alike && (!is_mode_ac(view.target) || share_a_code(view.state, theirs->state) ||
-                       (can_share_no_code(view, *theirs) && are_alone(own, track, view)));
-      best = is_sure ? std::optional(key) : std::nullopt;
+      best = is_alike ? std::optional(key) : std::nullopt;
       best_odds = odds;
     }
   }
   return best;
+}
+
+// The aircraft of a stack share a place, and a centre that lacks their codes shows only one. Two
+// centres may each show another. So it takes a code or a height to pair Mode A/C targets at once.
+// Otherwise they must fly together, alone, for some time.
+bool Tracks::is_sure_of(Key partner, Track& own, CentreIndex centre) {
+  constexpr double kOnePlaceM = 100;  // Within this, one centre's own tracks may pass between two.
+  constexpr Duration kTogetherFor = 4s;
+  constexpr double kSureLogOdds = 9;  // Each report is another chance for a stack to pass.
+  View& view = *own.views[centre];
+  if (!is_mode_ac(view.target)) {
+    return true;
+  }
+  const Track& track = memory_.tracks.at(partner);
+  const View& theirs = *track.views[other_than(centre)];
+  Sighting last{theirs.state, theirs.height};
+  if (theirs.ruling != Ruling::kBelieved && !share_a_place(last.state, view.state)) {
+    last.state = theirs.shown.value_or(last.state);  // It may be of a slip.
+  }
+  const Sighting closest = closest_to(last.state.time, view);
+  const double by_level = level_log_odds(closest, last);
+  const double by_present_level = level_log_odds({view.state, view.height}, last);
+  const auto companion = std::exchange(view.companion, std::nullopt);
+  if ((view.state.squawk && theirs.state.squawk && view.state.squawk != theirs.state.squawk) ||
+      by_level < -kOneAircraftLogOdds || !share_a_place(last.state, closest.state)) {
+    return false;
+  }
+  if (share_a_code(view.state, theirs.state)) {
+    return true;
+  }
+  if (std::min(by_level, by_present_level) < 0 ||
+      engine::distance_m(last.state, closest.state) > kOnePlaceM || !are_alone(own, track, view)) {
+    return false;
+  }
+  view.companion =
+      companion && companion->first == partner ? *companion : std::pair(partner, memory_.now);
+  const SteadyTime since = view.companion->second;
+  const bool may_say_more = theirs.seen - since < kTogetherFor / 2 &&
+                            view.state.time - latest_[other_than(centre)] < kSideBySide;
+  return by_level > kSureLogOdds || (memory_.now - since >= kTogetherFor && !may_say_more);
 }
 
 // Where the centres part, the name stays with the one that is not to blame, or else with the one
@@ -374,8 +459,8 @@ Track& Tracks::follow(CentreIndex centre, const Centre& from, const engine::Repo
             .since = report.time,
             .is_evidence = true,
             .followed_since = memory_.now};
-  if (is_mode_ac(view.target) && !report.squawk && !report.pressure_alt_ft) {
-    view.codeless_from = digest(serial::encode(report.stations));
+  if (report.height_dm && report.accuracy.height_cm) {
+    view.height = {0.1 * *report.height_dm, 0.01 * *report.accuracy.height_cm};
   }
   if (const auto known = by_target_[centre].find(report.target);
       known != by_target_[centre].end()) {
@@ -383,28 +468,30 @@ Track& Tracks::follow(CentreIndex centre, const Centre& from, const engine::Repo
     if (const Track& track = memory_.tracks.at(key); is_followed(track, centre)) {
       view.followed_since = track.views[centre]->followed_since;
     }
-    const std::optional<View>& before = memory_.tracks.at(key).views[centre];
+    std::optional<View>& before = memory_.tracks.at(key).views[centre];
     if (before->branch != view.branch && is_mode_ac(view.target) &&
         log_odds(report, view, *before, suspicion) < 0) {
       forget_view(key, centre);
     } else {
       part(key, centre, report, view, suspicion);
     }
-    view.shown = before ? before->shown : std::nullopt;
-    view.since = before ? std::min(before->since, view.since) : view.since;
+    if (before) {
+      carry_on(*before, is_recent(latest_[other], report.time), view);
+    }
   }
   const auto [entry, is_new] = by_target_[centre].try_emplace(report.target, next_key_);
   next_key_ += is_new ? 1 : 0;
   Key key = entry->second;
-  memory_.tracks[key].views[centre] = view;
+  memory_.tracks[key].views[centre] = std::move(view);
   if (!is_followed(memory_.tracks[key], other) || have_other_squawks(memory_.tracks[key])) {
     if (const std::optional<Key> partner =
-            partner_of(centre, report, memory_.tracks[key], suspicion)) {
+            partner_of(centre, report, memory_.tracks[key], suspicion);
+        partner && is_sure_of(*partner, memory_.tracks[key], centre)) {
       key = merge(key, *partner, centre);
     }
   }
   Track& track = memory_.tracks[key];
-  by_cell_.erase({std::exchange(track.cell, cell_of(view)), key});
+  by_cell_.erase({std::exchange(track.cell, cell_of(*track.views[centre])), key});
   by_cell_.emplace(track.cell, key);
   if (is_followed(track, other)) {
     skew_.add(track.views[0]->state, track.views[1]->state);

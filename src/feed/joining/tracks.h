@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "engine/solving/solver.h"
 #include "feed/joining/dispute.h"
 #include "feed/joining/numbers.h"
 #include "feed/joining/skew.h"
@@ -27,6 +28,11 @@ enum class Ruling : std::uint8_t {
 struct Suspicion {
   std::optional<CentreIndex> blamed;  // For any difference between the pictures.
   bool sites_differ = false;
+};
+
+struct Sighting {
+  engine::TrackState state;
+  std::optional<engine::Height> height;
 };
 
 // What one centre last reported of an aircraft.
@@ -45,7 +51,10 @@ struct View {
   bool is_too_old = false;   // To be shown.
   Ruling ruling = Ruling::kBelieved;
   SteadyTime followed_since;
-  Digest codeless_from = 0;                 // Of its stations, if it has no codes.
+  std::optional<engine::Height> height;
+  std::vector<Sighting> earlier;  // Its last ones while the other centre ran.
+  // The other centre's track that no code ties it to, but that has been at its place since then.
+  std::optional<std::pair<std::uint64_t, SteadyTime>> companion;
   std::optional<engine::TrackState> shown;  // The last of these that the feed showed.
 
   template <class Self>
@@ -73,6 +82,11 @@ struct Track {
   std::uint32_t number = 0;        // 0 until then, and once it has ended.
   std::optional<WallTime> ousted;  // By a Mode S report of then.
   Cell cell{};                     // Of its last report.
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.views, self.shown, self.name, self.number, self.ousted, self.cell);
+  }
 };
 
 // All that a feed needs to go on after a restart. It is stored.
@@ -137,6 +151,7 @@ class Tracks {
   [[nodiscard]] bool are_alone(const Track& one, const Track& two, const View& view) const;
   [[nodiscard]] std::optional<Key> partner_of(CentreIndex centre, const engine::Report& report,
                                               const Track& own, Suspicion suspicion) const;
+  [[nodiscard]] bool is_sure_of(Key partner, Track& own, CentreIndex centre);
   [[nodiscard]] std::vector<Key> rivals_of(const Track& track, CentreIndex centre) const;
   void end(Track& track);
   void part(Key key, CentreIndex centre, const engine::Report& report, const View& view,

@@ -48,6 +48,22 @@ TEST_F(JoinedTracks, KeepTheirNamesAndNumbersThroughMinutesAway) {
   }
 }
 
+TEST_F(JoinedTracks, AFeedThatTakesOverAtOnceLosesNoSlotAndRepeatsNothing) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    TestSky sky(seed, 30);
+    sky.faults[1].skew = seed % 2 == 0 ? 0ms : 5ms * std::lround(sky.uniform(-60, 60));
+    sky.run_for(8s);
+    for (int restart = 0; restart < 6; ++restart) {
+      sky.hand_over_feed(5ms * std::lround(sky.uniform(0, 90)));
+      sky.run_for(5ms * std::lround(sky.uniform(200, 800)));
+    }
+    EXPECT_THAT(unshown(sky, 0, 6s), IsEmpty());
+    EXPECT_THAT(repeated_or_backdated(sky), IsEmpty());
+    EXPECT_THAT(renamed(sky), IsEmpty());
+  }
+}
+
 // Meanwhile 1,500 of 3,000 aircraft leave, and as many come.
 TEST_F(JoinedTracks, ThePeakFitsOneAsterixSourceAfterMinutesAway) {
   for (const Absence how : {Absence::kStopped, Absence::kKilled}) {
