@@ -4,13 +4,15 @@
 #include <memory>
 #include <vector>
 
+#include "base/trace.h"
 #include "timeline.h"
 
 namespace wam::simulation {
 
 class Life : public std::enable_shared_from_this<Life> {
  public:
-  explicit Life(Timeline& timeline) : timeline_(timeline) {}
+  // A trace names the `node`.
+  explicit Life(Timeline& timeline, int node = 0) : timeline_(timeline), node_(node) {}
 
   [[nodiscard]] bool alive() const { return alive_; }
   [[nodiscard]] bool running() const { return alive_ && pauses_ == 0; }
@@ -18,6 +20,7 @@ class Life : public std::enable_shared_from_this<Life> {
   void after(Duration delay, Action action) {
     timeline_.after(delay, [self = shared_from_this(), action = std::move(action)]() mutable {
       if (self->running()) {
+        trace::simulate(self->node_, self->timeline_.now() / 1us);
         action();
       } else if (self->alive_) {
         self->held_.push_back(std::move(action));
@@ -42,6 +45,7 @@ class Life : public std::enable_shared_from_this<Life> {
 
  private:
   Timeline& timeline_;
+  int node_;
   bool alive_ = true;
   int pauses_ = 0;
   std::vector<Action> held_;
