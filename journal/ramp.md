@@ -52,3 +52,31 @@ The pieces that the engine gets are then stored twice, which is about a third mo
 An independent tester (a model) had 236 stations return beside an airport's 24, and the airport had no report for 1.7 s (`returning_stations_silence_the_rest.py`). The ramp knew only how many stations were heard.
 Gateways now take the stations that were usable before it whole, and an engine that was serving is not stopped for the clocks' head start.
 With no tick shed at all, the costed simulation was silent for 1.2 s even so: the first two ticks hold all the newcomers' traffic, at ten times the cost. So those two are still shed.
+
+## As fast as there is room
+
+The target's worst 5 s were then 11 to 16 s, while the corridor's Mode A/C aircraft were still being found, and half of the cores had idled through the ramp. The engine had also changed: cold, it costs 2.5 times the steady load, and no longer ten.
+
+One copy of the engine on 22 s of `nation-attacked`, seed 11, thinned as gateways would. One run each, on a busy machine, so the costs are rough. Rows differ by about 0.05 point from chance alone.
+
+| input | worst 5 s, %: all, Mode A/C | lanes and tiles in the first 5 s, core-seconds |
+|---|---|---|
+| all, from the start | 99.29, 93.7 | 7.8 |
+| nothing for 2.5 s, whole at 7.5 s, no surplus until 8.5 s, as before | **99.03**, 91.4 | 2.0 |
+| the same, with the surplus | 99.02, 91.5 | 1.9 |
+| nothing for 2 s, whole at 4.5 s with no surplus | 99.18, 92.7 | 2.9 |
+| the same, with the surplus | 99.25, 93.4 | 2.8 |
+| 4% for 2 s, whole at 3.6 s (about what was kept) | **99.25**, 93.4 | 5.6 |
+| 4% for 1.5 s, whole at 3.1 s | 99.19, 92.8 | 4.8 |
+| no head start, whole at 1.6 s | 99.20, 92.9 | 7.7 |
+| no head start, whole at 3 s | 99.26, 93.5 | 6.3 |
+
+So being whole by 4 s wins back nearly all that the ramp cost, and nothing before the first fit, at 2 s, is of use. Deleting the ramp would gain no more, and would leave slow machines a burst that only shedding ends.
+
+- The share now also grows in proportion to itself while no queue stands. With a queue it rises by the clock, as before, unless the rule for overload holds it lower.
+- The ramp no longer sheds the surplus, or whole ticks, of its own accord, so the verdict has no `overloaded` unless there is one.
+- **Two exceptions came back.** Without them, the costed nation's first ticks waited up to 745 ms. The two ticks that were filled before the gateways knew are shed, and so is the head start while a queue stands.
+- Whether a cut put traffic off only for the ramp was judged by a margin of ten points, which took every overload at the least share for a ramp. It is now noted as the cut is seen.
+
+The change shifted the seeds of `AThirdCopyShortOfCores`, and one had 1.64 s of silence. So had one of 30 new seeds. The lagging node had just begun a job of eight old ticks, and its rescue waited behind that.
+Letting go of every unit that is 1 s behind made it worse: 6 of 36. A job now ends at 40 ms of work, and the longest silence of the 36 is 0.96 s.

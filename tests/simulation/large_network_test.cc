@@ -31,8 +31,9 @@ TEST(LargeNetwork, StationsThatReturnCostThoseThatStayedNoReport) {
   Outsiders outsiders{world};
   world.timeline.run_for(14s);
   outsiders.agents.emplace_back(world, std::set{kFirstCrowdStation});
-  world.timeline.run_for(5s);
+  world.timeline.run_for(2s);
   EXPECT_GT(world.witness.ticks().rbegin()->second.publication.tick.put_off_pct, 0);
+  world.timeline.run_for(3s);
   EXPECT_GE(service_between(world, 14s, 19s).reports, service_between(world, 9s, 14s).reports - 1);
 }
 

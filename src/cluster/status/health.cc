@@ -7,8 +7,6 @@
 #include "cluster/compute/duty.h"
 #include "cluster/compute/placement.h"
 #include "cluster/status/shortages.h"
-#include "cluster/ticks/progress.h"
-#include "cluster/ticks/ramp.h"
 #include "cluster/upkeep/margin.h"
 #include "recording/seq_leap.h"
 
@@ -87,8 +85,7 @@ void add_members(const Mesh& mesh, TickNumber settled, WallTime now, NodeStatus&
 // links, work comes in bursts that make a sound node busy.
 void name_what_shedding_goes_by(const Mesh& mesh, NodeStatus& status) {
   if (status.shedding < engine::Shedding::kSurplus || !status.load.shortages.empty() ||
-      is_only_for_the_ramp(static_cast<int>(status.load.put_off_pct), mesh.mine().warmth,
-                           stations_heard(mesh))) {
+      (status.load.put_off_pct > 0 && mesh.mine().warmth.holds_back)) {
     return;
   }
   for (const Peer& peer : mesh.peers()) {

@@ -13,6 +13,7 @@ struct Warmth {
   float tracked = 0;            // By lanes and tiles.
   bool serves = false;  // It has been warm for all that it heard, and has heard enough ever since.
   engine::TickNumber last_whole = 0;  // The last tick that put nothing off.
+  bool holds_back = false;            // The last that put anything off did so only for the ramp.
 };
 
 }  // namespace wam::cluster

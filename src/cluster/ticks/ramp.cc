@@ -8,10 +8,12 @@
 namespace wam::cluster {
 namespace {
 
-// Of the stations that are heard. The clocks are ready halfway, and the traffic rises from then on,
-// so a cold start takes 7.5 s.
+// Of the stations that are heard. The clocks are ready after 2 s, as the first fit is.
 constexpr double kRisePerS = 0.2;
-constexpr double kTimedEnough = 0.5;
+constexpr double kTimedEnough = 0.4;
+// While there is room, the share also grows by so many times itself, and is whole 2 s later. It
+// gains about a fifth before a queue shows.
+constexpr double kGrowthPerS = 1;
 // A track outlives its last reply by some seconds.
 constexpr double kFallPerS = 0.1;
 // Half of the replies keep nearly every track up, and so the other half then brings no burst.
@@ -21,7 +23,8 @@ constexpr Duration kLongestTick = 1s;
 constexpr std::size_t kStationsOfAFix = 4;
 // The blocks of so many were filled before their gateways knew to put anything off.
 constexpr engine::TickNumber kTicksToReachGateways = 2;
-constexpr int kRiseWhileACutSettlesPct = 10;
+// Nodes count the stations that are heard at slightly different times.
+constexpr int kDoubtOfTheSharePct = 2;
 constexpr engine::TickNumber kMostTicksUnseen = 20;
 
 float towards(double warmth, double target, double stations, Duration time) {
@@ -49,13 +52,14 @@ bool has_clocks(const Warmth& warmth, double stations) {
   return warmth.timed >= kTimedEnough * stations;
 }
 
-int share_pct_for(const Warmth& warmth, std::size_t stations) {
+int share_pct_for(const Warmth& warmth, std::size_t stations, double growth = 0) {
   const auto heard = static_cast<double>(stations);
   if (stations <= kMostStationsOfASmallNetwork) {
     return 100;
   }
   return has_clocks(warmth, heard)
-             ? std::clamp(static_cast<int>(100 * warmth.tracked / heard), kLeastSharePct, 100)
+             ? std::clamp(static_cast<int>(100 * (1 + growth) * warmth.tracked / heard),
+                          kLeastSharePct, 100)
              : kLeastSharePct;
 }
 
@@ -72,30 +76,34 @@ Warmth warmth_after(const Warmth& before, const recording::Cut& cut, std::size_t
   const Duration length = cut.tick.time - begun.time;
   const double share =
       cut.tick.shedding == engine::Shedding::kReports ? 0 : 1 - cut.tick.put_off_pct / 100.0;
+  const bool is_timed = has_clocks(begun, heard);
+  const auto had = static_cast<float>(is_timed ? heard * share : 0);
+  const bool holds_back =
+      cut.tick.put_off_pct == 0
+          ? begun.holds_back
+          : 100 - cut.tick.put_off_pct >= share_pct_for(begun, stations) - kDoubtOfTheSharePct;
   return {cut.tick.number,
           cut.tick.time,
           towards(begun.timed, kReadyForTimes * heard, heard, length),
-          towards(begun.tracked, kReadyForTimes * heard * share, heard, length),
+          towards(std::max(begun.tracked, had), kReadyForTimes * had, heard, length),
           stations >= kStationsOfAFix && (begun.serves || begun.tracked >= heard),
-          cut.tick.put_off_pct == 0 ? cut.tick.number : begun.last_whole};
+          cut.tick.put_off_pct == 0 ? cut.tick.number : begun.last_whole,
+          holds_back};
 }
 
-void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations) {
-  const auto heard = static_cast<double>(stations);
-  const Warmth ready = as_it_begins(before, cut, heard);
-  if (const int share_pct = share_pct_for(ready, stations); share_pct < 100) {
-    engine::Tick& tick = cut.tick;
-    const bool goes_on = ready.serves && tick.number > ready.last_whole + kTicksToReachGateways;
+void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations, bool has_room) {
+  engine::Tick& tick = cut.tick;
+  const Warmth ready = as_it_begins(before, cut, static_cast<double>(stations));
+  const double growth = has_room ? kGrowthPerS * to_seconds(tick.time - ready.time) : 0;
+  if (const int share_pct = share_pct_for(ready, stations, growth); share_pct < 100) {
     tick.put_off_pct = std::max(tick.put_off_pct, static_cast<std::uint8_t>(100 - share_pct));
-    tick.shedding =
-        std::max(tick.shedding, goes_on || has_clocks(ready, heard) ? engine::Shedding::kSurplus
-                                                                    : engine::Shedding::kReports);
+    // Until the clocks are ready, only stations that stayed could give reports.
+    const bool is_burden =
+        tick.number <= ready.last_whole + kTicksToReachGateways || (!ready.serves && !has_room);
+    if (is_burden && !has_clocks(ready, static_cast<double>(stations))) {
+      tick.shedding = engine::Shedding::kReports;
+    }
   }
-}
-
-bool is_only_for_the_ramp(int put_off_pct, const Warmth& warmth, std::size_t stations) {
-  const int share_pct = share_pct_for(warmth, stations);
-  return share_pct < 100 && 100 - put_off_pct >= share_pct - kRiseWhileACutSettlesPct;
 }
 
 }  // namespace wam::cluster

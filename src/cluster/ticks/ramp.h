@@ -1,6 +1,6 @@
-// Lets a large network's traffic into a cold engine gradually. Lanes are ten times as dear until
-// the clocks have settled, and tiles five times if every aircraft is new at once, in ticks that are
-// cut before any lag shows. So the clocks get a head start, and the share then rises evenly.
+// Lets a large network's traffic into a cold engine as fast as there is room. Lanes and tiles are
+// several times as dear until the clocks have settled, and while every aircraft is new, in ticks
+// that are cut before any lag shows. So the clocks get a head start, and the share then grows.
 //
 // The engine is cold at a start, when its stages are reset, and when stations return or an overload
 // ends after it has long had little traffic. Stations that were served all along are not held back,
@@ -21,11 +21,8 @@ namespace wam::cluster {
 [[nodiscard]] Warmth warmth_after(const Warmth& before, const recording::Cut& cut,
                                   std::size_t stations);
 
-// Makes the next cut shed at least what the engine is not ready for.
-void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations);
-
-// Whether a cut that has lately put so much off did so only for that.
-[[nodiscard]] bool is_only_for_the_ramp(int put_off_pct, const Warmth& warmth,
-                                        std::size_t stations);
+// Makes the next cut put off at least what the engine is not ready for. The share rises slowly
+// unless the cluster `has_room`.
+void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations, bool has_room);
 
 }  // namespace wam::cluster

@@ -13,6 +13,7 @@ class Ramp : public testing::Test {
  protected:
   struct Held {
     Duration reports{};  // For so long there were none.
+    Duration head_start{};
     Duration traffic{};  // For so long some was put off.
     int greatest_rise_pct = 0;
   };
@@ -25,9 +26,10 @@ class Ramp : public testing::Test {
       const Duration length = length_after(last);
       cut.tick = {
           .number = last.number + 1, .time = last.time + length, .put_off_pct = at_least_pct};
-      ramp_up(warmth, cut, stations);
+      ramp_up(warmth, cut, stations, has_room);
       warmth = warmth_after(warmth, cut, stations);
       held.reports += cut.tick.shedding == Shedding::kReports ? length : 0s;
+      held.head_start += cut.tick.put_off_pct == 96 ? length : 0s;
       held.traffic += cut.tick.put_off_pct > 0 ? length : 0s;
       held.greatest_rise_pct =
           std::max(held.greatest_rise_pct, last.put_off_pct - cut.tick.put_off_pct);
@@ -36,13 +38,14 @@ class Ramp : public testing::Test {
   }
 
   static void expect_a_cold_start(const Held& held) {
-    EXPECT_NEAR(to_seconds(held.reports), 2.5, 0.2);
-    EXPECT_NEAR(to_seconds(held.traffic), 7.5, 0.3);
+    EXPECT_NEAR(to_seconds(held.reports), 2, 0.2);
+    EXPECT_NEAR(to_seconds(held.traffic), 6.9, 0.3);
     EXPECT_LE(held.greatest_rise_pct, 3);
   }
 
   recording::Cut cut;
   Warmth warmth;
+  bool has_room = false;
 };
 
 TEST_F(Ramp, ALargeColdStartGivesTheClocksAHeadStartAndEndsWithin10s) {
@@ -50,12 +53,30 @@ TEST_F(Ramp, ALargeColdStartGivesTheClocksAHeadStartAndEndsWithin10s) {
   expect_a_cold_start(run(20s, 10'000));
 }
 
+TEST_F(Ramp, OpensSoonerWhileThereIsRoom) {
+  has_room = true;
+  const Held held = run(20s, 1000);
+  EXPECT_NEAR(to_seconds(held.head_start), 2.1, 0.2);
+  EXPECT_NEAR(to_seconds(held.traffic), 3.9, 0.2);
+  EXPECT_LE(held.reports, 150ms);
+}
+
+TEST_F(Ramp, GoesOnSlowlyFromWhereTheRoomEnded) {
+  has_room = true;
+  run(3s, 1000);
+  const int put_off_pct = cut.tick.put_off_pct;
+  has_room = false;
+  run(1s, 1000);
+  EXPECT_NEAR(put_off_pct - cut.tick.put_off_pct, 20, 2);
+}
+
 TEST_F(Ramp, IsToldFromAnOverloadThatPutsMoreOff) {
   run(5s, 1000);
-  EXPECT_TRUE(is_only_for_the_ramp(cut.tick.put_off_pct, warmth, 1000));
-  EXPECT_FALSE(is_only_for_the_ramp(cut.tick.put_off_pct + 20, warmth, 1000));
-  run(5s, 1000);
-  EXPECT_FALSE(is_only_for_the_ramp(5, warmth, 1000));
+  EXPECT_TRUE(warmth.holds_back);
+  run(100ms, 1000, static_cast<std::uint8_t>(cut.tick.put_off_pct + 5));
+  EXPECT_FALSE(warmth.holds_back);
+  run(1min, 1000, 96);
+  EXPECT_FALSE(warmth.holds_back);
 }
 
 TEST_F(Ramp, ASmallNetworkIsNeverHeldBack) {
@@ -88,7 +109,7 @@ TEST_F(Ramp, StationsThatReturnStopNoReportsOfThoseThatStayed) {
   run(20s, 24);
   const Held held = run(20s, 1000);
   EXPECT_LE(held.reports, 150ms);
-  EXPECT_NEAR(to_seconds(held.traffic), 7.2, 0.4);
+  EXPECT_NEAR(to_seconds(held.traffic), 6.9, 0.4);
 }
 
 TEST_F(Ramp, AShortOutageOrOneOfHalfTheStationsCostsNothingMore) {
