@@ -29,7 +29,7 @@ void ClusterFolders::connect(const net::Credentials& credentials, const Settings
       std::make_unique<HistoryLinks>(credentials, settings.members, settings.revoked, progress);
   for (const recording::Member& member : settings.members) {
     folders_.emplace_back(member.name + ':', [this, node = folders_.size()](const auto& request) {
-      return links_->ask(node, request).get();
+      return links_->ask(node, request);
     });
   }
 }

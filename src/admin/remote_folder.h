@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -14,7 +15,8 @@ namespace wam::admin {
 
 class RemoteFolder {
  public:
-  using Ask = std::function<cluster::HistoryReply(const cluster::HistoryRequest&)>;
+  using Reply = std::future<cluster::HistoryReply>;
+  using Ask = std::function<Reply(const cluster::HistoryRequest&)>;
 
   RemoteFolder(recording::Path name, Ask ask) : name_(std::move(name)), ask_(std::move(ask)) {}
 
@@ -28,9 +30,9 @@ class RemoteFolder {
  private:
   class File;
 
-  template <class Reply>
-  [[nodiscard]] Reply ask(const std::string& path, const cluster::HistoryRequest& request);
-  [[nodiscard]] cluster::FileContents read(cluster::ReadFile request);
+  template <class Wanted>
+  [[nodiscard]] Wanted await(const std::string& path, Reply reply);
+  [[nodiscard]] Reply read(cluster::ReadFile request);
 
   recording::Path name_;
   Ask ask_;

@@ -199,12 +199,18 @@ class ServedAndRemote : public recording::Folders {
   ServedFolder served{disk, "n1", 4};
   int round_trips = 0;
   std::size_t bytes = 0;
-  admin::RemoteFolder remote{"n1:", [this](const cluster::HistoryRequest& request) {
-                               cluster::HistoryReply reply = served.answer(request);
-                               ++round_trips;
-                               bytes += serial::encode(reply).size();
-                               return reply;
-                             }};
+  int idle_waits = 0;  // For a reply, with no later request on its way.
+  admin::RemoteFolder remote{"n1:", std::bind_front(&ServedAndRemote::ask, this)};
+
+ private:
+  admin::RemoteFolder::Reply ask(const cluster::HistoryRequest& request) {
+    const cluster::HistoryReply reply = served.answer(request);
+    bytes += serial::encode(reply).size();
+    return std::async(std::launch::deferred, [this, reply, number = ++round_trips] {
+      idle_waits += number == round_trips ? 1 : 0;
+      return reply;
+    });
+  }
 };
 
 TEST_F(ServedAndRemote, NothingButTheRecordingIsServed) {
@@ -241,6 +247,23 @@ TEST_F(ServedAndRemote, AnyReadsOfMoreFilesThanStayOpenGiveTheFilesBytes) {
     const std::size_t size = random() % (1U << random() % 21);
     ASSERT_EQ(file->read(offset, size), disk.open(path)->read(offset, size));
   }
+}
+
+TEST_F(ServedAndRemote, ALongPassAsksForMoreBeforeItWaits) {
+  Bytes contents(60'000'000);
+  std::ranges::generate(contents, [next = 0U]() mutable { return next++ % 251; });
+  disk.make_folder("n1/blocks");
+  disk.create("n1/blocks/000000000000-0-1")->append(contents);
+  const auto file = remote.open("blocks/000000000000-0-1");
+  Bytes seen;
+  while (seen.size() < contents.size()) {
+    const Bytes part = file->read(seen.size(), 50'000);
+    ASSERT_FALSE(part.empty());
+    seen.insert(seen.end(), part.begin(), part.end());
+  }
+  EXPECT_TRUE(seen == contents);
+  EXPECT_LE(idle_waits, 6);  // To open it, while the reads grow, and at its end.
+  EXPECT_LT(bytes, contents.size() * 101 / 100);
 }
 
 TEST_F(ServedAndRemote, LabelsComeInFewRoundTripsAndWithoutTheirBodies) {
