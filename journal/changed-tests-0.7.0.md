@@ -67,3 +67,20 @@ A second reading, by an independent check, and again from the diffs alone. No sc
 A nation that is left a third of its cores was silent for 8 s, to the end of the stretch, where the old measure gave under 6. Three of 40 fivefold overloads amid a backlog were silent for 2.5 to 2.6 s.
 
 Those two bounds keep the old measure, by which they were set, and a `KnownBug` test of each uses the new. Every other test has the stricter one. The silences are not mended, and nobody else has read this change.
+
+## From 105380d6 on
+
+A third reading, by someone who made none of these changes. No scorer or scenario changed, nor any limit, timing, workload or seed of the fault suite.
+
+| test | change | verdict |
+|---|---|---|
+| The measure of silence, and its two bounds with `Emptied::kCounts` | As above. | As strict for those two, since that is the measure and the limit that they had. Stricter for all others. But **nothing caps the two true silences,** which can grow unseen. |
+| The checker's `all_clear` | Any next fault of the node ended the proof of a half-empty disk. | **Narrower than it had to be,** since only a restart resets the figure. Pauses, cuts and slow disks no longer end it, and a test shows both cases. |
+| The checker's drills `overload` and `slow-survivor` | None, but `starve` came to take a set of cores. | **They crashed,** and no test runs them. Mended. |
+| `KnownBug.AFlappingNodeOnAmpleLinks…` | It seeks from seed 733, and 194 is a passing case. | Stricter. |
+| `Receivers.SnapshotsPutBack` | It names the agent's command. | As strict. |
+| `bench/odd_networks.py`, `compare_figures.py` | A draw in which nothing is heard can be written and timed. | No check changed. |
+| The recording of format 7 | Made again, with new sums. | As strict from now on. |
+| `Joined`, with every output | Over 90% of Mode A/C targets had to come in each era. Now all must that the survivor's own feed has. | Stricter for the joining. Its floor on the survivor's own targets was 75%, where the old test implied 90%. |
+| `CostedNationOfThree.GivesNoLateReportAsItLosesMost…` | A ruling in 9 seeds of 12, where each of 10 needed one. Each must now have a tick that waits 1.5 s. | As strict: the limit on age stands, and each seed still shows that the case arose. |
+| `Ramp.*`, `LargeNetwork.StationsThatReturn…` | They follow a shorter ramp. | As strict. The second looks for the ramp at 2 s, for 5 s, and judges the same stretch. |

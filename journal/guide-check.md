@@ -55,3 +55,22 @@ That lone tick still has its "fit" in the recording, so the unfit verdict after 
 
 **Not as written.** No package was installed and systemd was not used: each unit's command ran by hand, with its folders elsewhere, on three ports of loopback. `wam play` stood in for the agents.
 The browser was told to accept the certificate, and `curl` checked it and stood in for Prometheus. The terrain was made up. Upgrading, restoring and two centres were not part of this walk.
+
+## From the packages, on a cluster that grows
+
+The guide was followed for 0.7.0 at `6efb6e8f`, by a model. Each machine was a new Debian 12 in namespaces of its own, and `apt-get` installed the packages. The blocks were cut from the pages by a script, with only names and addresses changed.
+Twenty agents of the package `wam-station` read simulated Beast ports.
+
+| step | result |
+|---|---|
+| Steps 1 to 7, the backup, a full disk's `wam set`, a bad station | As written. |
+| Three nodes become six | The all-clear came within 4 s of each. The backup went on. |
+| Step 8, and an incident, on six | **Both failed** with "missing or damaged in every folder", since they named one folder. They now read through the cluster. |
+| All six may run for a few per cent of the time, for 22 s | The verdict said `overloaded`, and the assessment counted 259 intervals lost to it. **Status mostly blamed full links,** which were idle. |
+| One link is held to 600 kbit/s | It was named in 5 s. **Status also called that node's wall clock up to 13 s off.** |
+| A voter is lost and replaced | The all-clear came in 7 s. |
+| All six are restored at new addresses, from the archive | Healthy in 4 s. The archive's 6,682 reports equalled the feed's, replay equalled the stored ones, and the assessment had the outage. |
+| The upgrade from 0.6.0, with its agents and two of its feeds running | 3.5 s without reports, and `seq` unbroken. All nine Mode A/C ids lasted. The cluster had expired history, a wiped disk and an edit, its ticks grew to 50 ms, and one voter crashed at the stop. |
+| The backup after that | **It added to the old archive, of which 0.6.0 could then read nothing.** The promised refusal looked only at the settings' format, which had not changed. |
+
+**Not as written.** systemd did not run. A script ran each unit's command as its user, on a read-only system with only the unit's own folders and `/tmp` writable. The packages of 0.6.0 were today's, with its program put in.
