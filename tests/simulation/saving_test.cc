@@ -36,6 +36,30 @@ TEST(Saving, GivesACheckpointToStartFromThoughAUnitFailsBesideIt) {
   }
 }
 
+// The slower one is still at it when the next checkpoint is due.
+TEST(Saving, HoldsNoReportUpHoweverLongTheEncodingTakes) {
+  for (const Duration takes : {2s, 6s}) {
+    Scene scene(1, 3);
+    World& world = scene.world;
+    world.extra_time_aside = takes;
+    world.timeline.run_for(1s);
+    const auto made = [&] {
+      return world.process(1)->node().status().counters["checkpoints_joined"];
+    };
+    ASSERT_TRUE(world.timeline.run_until([&] { return made() > 0; }, 20s));
+    EXPECT_GT(world.witness.last_tick(), kCheckpointTicks + takes / engine::kTickLength - 10);
+    ASSERT_TRUE(world.timeline.run_until([&] { return made() > 2; }, 10s));
+    const auto& ticks = world.witness.ticks();
+    for (engine::TickNumber tick = kCheckpointTicks; tick <= ticks.rbegin()->first; ++tick) {
+      ASSERT_LT(ticks.at(tick).at - ticks.at(tick - 1).at, 100ms) << tick;
+    }
+    for (const auto& [id, machine] : world.machines) {
+      machine->kill();
+    }
+    audit_history(world);
+  }
+}
+
 TEST(Saving, WithLongTicksSomeDiskHasEveryCheckpoint) {
   World world(1, 3, recording::kMostStationsForShortTicks);
   for (engine::TickNumber tick = kCheckpointTicks; tick <= 4 * kCheckpointTicks;

@@ -51,6 +51,7 @@ struct World {
   std::set<NodeId> retired;                               // Of the first members.
   std::set<std::uint64_t> lost_branches;                  // Of other histories.
   CostedCores* costed = nullptr;                          // If set, it times the computing.
+  Duration extra_time_aside{};                            // For each job of low priority.
   bool has_large_states = false;  // Or so the nodes that start take them to be.
   // If set, the processor time of each step of a tile, beyond that of its job.
   std::function<Duration(engine::TileId, engine::TickNumber)> work_of_tile;

@@ -21,7 +21,7 @@ class BlockDealer;
 
 namespace wam::cluster {
 
-struct CalibratorParts;
+struct CalibratorCopy;
 class FitExchange;
 
 // For tests, which may spoil what a stage has made.
@@ -33,15 +33,19 @@ struct Basis {
   Digest cut_hash = 0;
   std::shared_ptr<const recording::Settings> settings;
   std::shared_ptr<const engine::Context> context;
-  // Its state, if that was asked for. It is saved while the lanes already work, and is null until
+  // Its state, if that was asked for. It is copied while the lanes already work, and is null until
   // then.
-  std::optional<std::shared_ptr<const CalibratorParts>> calibrator;
+  std::optional<std::shared_ptr<const CalibratorCopy>> calibrator;
   // Of its blocks, for a few ticks: opening a block costs as much as dealing a third of it.
   std::vector<std::weak_ptr<const recording::BlockDealer>> dealers;
 
   [[nodiscard]] TickNumber tick() const { return cut->tick.number; }
 };
 using SharedBasis = std::shared_ptr<const Basis>;
+
+// As Calibrator::save_parts().
+[[nodiscard]] std::vector<SharedBytes> parts_of(const CalibratorCopy& copy,
+                                                std::size_t expected_first_bytes);
 
 class Calibration : public std::enable_shared_from_this<Calibration> {
  public:
@@ -67,7 +71,7 @@ class Calibration : public std::enable_shared_from_this<Calibration> {
  private:
   struct Stage;
 
-  void save(TickNumber tick);
+  void copy(TickNumber tick);
 
   Jobs& jobs_;
   FitExchange& fits_;

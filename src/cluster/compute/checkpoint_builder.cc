@@ -18,18 +18,10 @@ constexpr std::int64_t kBytesPerTick = 750'000;
 
 }  // namespace
 
-void CheckpointBuilder::begin(recording::Checkpoint the_rest, const CalibratorParts& calibrator) {
-  begun_.emplace(CheckpointParts::of(std::move(the_rest))).add(calibrator);
-}
-
-void CheckpointBuilder::on_next_results(std::span<const Ballots::Taken> results) {
-  if (!begun_) {
-    return;
-  }
+void CheckpointBuilder::begin(CheckpointParts the_rest, std::span<const Ballots::Taken> results) {
   // The one under way is finished first, or a slow link would never finish any.
   queue_.resize(std::min<std::size_t>(queue_.size(), 1));
-  Building& building =
-      queue_.emplace_back(Building{*std::exchange(begun_, std::nullopt), mesh_.now()});
+  Building& building = queue_.emplace_back(Building{std::move(the_rest), mesh_.now()});
   for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
     building.checkpoint.manifest[unit] = results[unit].state;
     building.checkpoint.parts[unit] = mesh_.blobs().find(results[unit].state);

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 #include <vector>
 
 #include "cluster/compute/ballots.h"
@@ -20,9 +19,9 @@ class CheckpointBuilder {
   CheckpointBuilder(const CheckpointBuilder&) = delete;
   CheckpointBuilder& operator=(const CheckpointBuilder&) = delete;
 
-  // A checkpoint for which some state cannot be had is left for the next.
-  void begin(recording::Checkpoint the_rest, const CalibratorParts& calibrator);
-  void on_next_results(std::span<const Ballots::Taken> results);  // Which name the states.
+  // `results` are of the next tick, and name the units' states. A checkpoint for which some state
+  // cannot be had is left for the next.
+  void begin(CheckpointParts the_rest, std::span<const Ballots::Taken> results);
   void poll();
 
  private:
@@ -39,7 +38,6 @@ class CheckpointBuilder {
 
   Mesh& mesh_;
   Checkpoints& checkpoints_;
-  std::optional<CheckpointParts> begun_;
   std::deque<Building> queue_;
   bool states_are_large_ = false;
 };

@@ -4,25 +4,11 @@
 #include <utility>
 
 namespace wam::cluster {
-namespace {
-
-Manifest names_of(const std::vector<SharedBytes>& parts) {
-  Manifest names(parts.size());
-  std::ranges::transform(parts, names.begin(), [](const SharedBytes& one) { return digest(*one); });
-  return names;
-}
-
-}  // namespace
 
 std::span<const Digest> parts_for(StageId stage, const Manifest& manifest) {
   return stage == recording::kCalibratorStage
              ? std::span(manifest).subspan(kSettingsPart)
              : std::span(manifest).subspan(stage < kUnitCount ? stage : kPublisherPart, 1);
-}
-
-CalibratorParts CalibratorParts::of(std::vector<SharedBytes> parts) {
-  Manifest names = names_of(parts);
-  return {std::move(parts), std::move(names)};
 }
 
 CheckpointParts CheckpointParts::of(recording::Checkpoint checkpoint) {
@@ -32,18 +18,20 @@ CheckpointParts CheckpointParts::of(recording::Checkpoint checkpoint) {
   std::ranges::copy(checkpoint.tiles, std::ranges::copy(checkpoint.lanes, split.parts.begin()).out);
   split.parts[kPublisherPart] = share(std::move(checkpoint.publisher));
   split.parts[kSettingsPart] = share(serial::encode(checkpoint.settings));
-  split.manifest = names_of(split.parts);
+  split.add(std::exchange(split.parts, {}));
   if (!checkpoint.calibrator.empty()) {
     // If it is malformed, the calibrator fails to start.
     auto parts = serial::decode<std::vector<SharedBytes>>(checkpoint.calibrator);
-    split.add(CalibratorParts::of(std::move(parts).value_or(std::vector{share({})})));
+    split.add(std::move(parts).value_or(std::vector{share({})}));
   }
   return split;
 }
 
-void CheckpointParts::add(const CalibratorParts& calibrator) {
-  parts.insert(parts.end(), calibrator.parts.begin(), calibrator.parts.end());
-  manifest.insert(manifest.end(), calibrator.names.begin(), calibrator.names.end());
+void CheckpointParts::add(std::span<const SharedBytes> more) {
+  for (const SharedBytes& part : more) {
+    parts.push_back(part);
+    manifest.push_back(digest(*part));
+  }
 }
 
 bool CheckpointParts::is_whole() const { return std::ranges::count(parts, SharedBytes{}) == 0; }

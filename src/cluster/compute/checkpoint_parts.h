@@ -19,13 +19,6 @@ using Manifest = std::vector<Digest>;
 // Those that a stage starts from. The calibrator's begin with the settings.
 [[nodiscard]] std::span<const Digest> parts_for(StageId stage, const Manifest& manifest);
 
-struct CalibratorParts {
-  std::vector<SharedBytes> parts;
-  Manifest names;
-
-  [[nodiscard]] static CalibratorParts of(std::vector<SharedBytes> parts);
-};
-
 struct CheckpointParts {
   engine::Tick tick;
   Digest cut = 0;  // 0 if it is an engine's empty start.
@@ -36,7 +29,7 @@ struct CheckpointParts {
 
   // Units that it lacks are empty.
   [[nodiscard]] static CheckpointParts of(recording::Checkpoint checkpoint);
-  void add(const CalibratorParts& calibrator);  // If it has none.
+  void add(std::span<const SharedBytes> more);  // The calibrator's, if it has none.
   [[nodiscard]] bool is_whole() const;
   [[nodiscard]] recording::Checkpoint joined() const;  // Once it is whole.
 };

@@ -19,11 +19,13 @@ struct Handover {
   std::vector<NodeId> not_ahead;
 };
 
-// What a publisher made of consecutive ticks.
+// What a publisher made of consecutive ticks, or of its own stages' states at consecutive
+// checkpoints, which are then counted instead.
 struct PublishedDigests {
   TickNumber first = 0;
   std::vector<Digest> digests;
   bool wants_answer = false;  // With the receiver's own, from the same tick on.
+  bool of_states = false;
 };
 
 // From a voter that is to start from a checkpoint whose reports may be only in others' memory.

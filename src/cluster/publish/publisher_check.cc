@@ -23,7 +23,7 @@ void PublisherCheck::add(Digest publication) {
 }
 
 PublishedDigests PublisherCheck::own_from(TickNumber tick) const {
-  PublishedDigests own{std::max(tick, first_)};
+  PublishedDigests own{.first = std::max(tick, first_), .of_states = seconded_ == nullptr};
   for (std::size_t index = own.first - first_;
        index < own_.size() && own.digests.size() < kMostInAMessage; ++index) {
     own.digests.push_back(own_[index]);
@@ -39,7 +39,9 @@ void PublisherCheck::tell_the_others(const PublishedDigests& own) {
 
 void PublisherCheck::tell(std::span<const NodeId> nodes, const PublishedDigests& own) {
   for (const NodeId node : nodes) {
-    seconded_[node] = std::max(seconded_[node], first_ + own_.size() - 1);
+    if (seconded_ != nullptr) {
+      (*seconded_)[node] = std::max((*seconded_)[node], first_ + own_.size() - 1);
+    }
   }
   mesh_.send(nodes, own);
 }
@@ -48,7 +50,9 @@ void PublisherCheck::on_digests(NodeId node, const PublishedDigests& theirs) {
   const TickNumber end = first_ + own_.size() + kMostInAMessage;
   for (std::size_t index = 0; index < theirs.digests.size() && theirs.first + index < end;
        ++index) {
-    others_[theirs.first + index][node] = theirs.digests[index];
+    if (theirs.digests[index] != 0) {
+      others_[theirs.first + index][node] = theirs.digests[index];
+    }
   }
   if (theirs.wants_answer) {
     tell({&node, 1}, own_from(theirs.first));

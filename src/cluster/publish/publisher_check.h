@@ -14,10 +14,12 @@ using Seconded = std::map<NodeId, TickNumber>;
 
 class PublisherCheck {
  public:
-  PublisherCheck(Mesh& mesh, Seconded& seconded, TickNumber first_tick)
+  // With no `seconded` it compares states, and its ticks are the numbers of checkpoints.
+  PublisherCheck(Mesh& mesh, Seconded* seconded, TickNumber first_tick)
       : mesh_(mesh), seconded_(seconded), first_(first_tick) {}
 
-  void add(Digest publication);  // Of this publisher's next tick.
+  // Of this publisher's next tick. 0 says nothing, for or against.
+  void add(Digest publication);
   void on_digests(NodeId node, const PublishedDigests& theirs);
 
   // These are for ticks that have been added. Forgets what the others said of earlier ones.
@@ -32,7 +34,7 @@ class PublisherCheck {
   void tell_the_others(const PublishedDigests& own);
 
   Mesh& mesh_;
-  Seconded& seconded_;
+  Seconded* seconded_;
   TickNumber first_;  // Of `own_`.
   std::deque<Digest> own_;
   std::map<TickNumber, std::map<NodeId, Digest>> others_;

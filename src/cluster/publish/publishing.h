@@ -8,7 +8,6 @@
 #include <memory>
 
 #include "cluster/compute/calibration.h"
-#include "cluster/compute/checkpoint_builder.h"
 #include "cluster/compute/duty.h"
 #include "cluster/compute/result_inbox.h"
 #include "cluster/compute/unit_step.h"
@@ -18,6 +17,7 @@
 #include "cluster/publish/published.h"
 #include "cluster/publish/publisher_check.h"
 #include "cluster/publish/punctuality.h"
+#include "cluster/publish/state_saver.h"
 #include "engine/report.h"
 
 namespace wam::cluster {
@@ -39,11 +39,13 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] bool is_stepping() const { return stepping_ > 0; }
   [[nodiscard]] bool has_begun(TickNumber tick) const { return tick < next_step() + stepping_; }
-  // Another publisher has made something else of next_tick(), and none the same.
-  [[nodiscard]] bool is_contradicted() const { return contradicted_since_.has_value(); }
+  // Another publisher has made something else of next_tick() or a checkpoint, and none the same.
+  [[nodiscard]] bool is_contradicted() const {
+    return contradicted_since_ || saver_->contradicted_since();
+  }
   [[nodiscard]] bool is_disputed() const;  // It has been so for a second.
 
-  void on_slices() { builder_.poll(); }
+  void on_slices() { saver_->poll(); }
   void on_digests(NodeId node, const PublishedDigests& theirs);
   void review();
   // While it is idle, for next_step() and the ticks after it. False if some input is missing, or
@@ -74,10 +76,7 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   std::optional<SteadyTime> contradicted_since_;
   std::size_t stepping_ = 0;  // Ticks in the job under way.
   bool failed_ = false;
-  CheckpointBuilder builder_;
-  std::optional<TickNumber>
-      names_states_;                    // The tick after a checkpoint's, until all is taken of it.
-  std::vector<Ballots::Taken> naming_;  // What has been.
+  std::shared_ptr<StateSaver> saver_;
   SteadyTime progressed_;
 };
 

@@ -34,12 +34,14 @@ class Calibrator {
   // Those that are under way after the last step. The caller should have them made meanwhile.
   [[nodiscard]] FitJobs fits() const;
 
+  // It shares only what never changes, so another thread may save it while this one goes on.
+  [[nodiscard]] Calibrator copy() const;
   // Equal histories give equal bytes, and a loaded copy goes on exactly as the original does.
   [[nodiscard]] Bytes save() const;
   [[nodiscard]] static std::optional<Calibrator> load(ByteView saved);
   // Those bytes are the encoding of this list. All but the first part are the regions' findings,
   // which most checkpoints share with the one before.
-  [[nodiscard]] std::vector<SharedBytes> save_parts(const ForEach& for_each = one_by_one) const;
+  [[nodiscard]] std::vector<SharedBytes> save_parts(std::size_t expected_first_bytes = 0) const;
   [[nodiscard]] static std::optional<Calibrator> load_parts(std::span<const SharedBytes> parts);
 
  private:

@@ -275,6 +275,12 @@ Bytes Publisher::save() const {
   return writer.take();
 }
 
+Publisher Publisher::copy() const {
+  Publisher other;
+  *other.state_ = *state_;
+  return other;
+}
+
 std::optional<Publisher> Publisher::load(ByteView saved) {
   Publisher publisher;
   if (!publisher.take_over(saved)) {

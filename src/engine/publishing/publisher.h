@@ -47,6 +47,7 @@ class Publisher {
 
   // Equal histories give equal bytes, and a loaded copy goes on exactly as the original does.
   [[nodiscard]] Bytes save() const;
+  [[nodiscard]] Publisher copy() const;  // For another thread to save.
   [[nodiscard]] static std::optional<Publisher> load(ByteView saved);
 
  private:

@@ -12,18 +12,25 @@ constexpr Format kSavedFormat{{'F', 'I', 'T'}, 1};
 
 }  // namespace
 
+FitOutcome::FitOutcome(Findings findings)
+    : value_(std::make_shared<const Findings>(std::move(findings))) {}
+
 SharedBytes FitOutcome::save() const {
-  if (!saved) {
-    Bytes bytes = pack(kSavedFormat, *value);
+  return saved_->get([&] {
+    Bytes bytes = pack(kSavedFormat, *value_);
     bytes.shrink_to_fit();
-    saved = share(std::move(bytes));
-  }
-  return saved;
+    return share(std::move(bytes));
+  });
 }
 
 std::optional<FitOutcome> FitOutcome::load(const SharedBytes& saved) {
-  const auto loaded = unpack<decltype(value)>(kSavedFormat, *saved);
-  return loaded ? std::optional(FitOutcome{*loaded, saved}) : std::nullopt;
+  std::optional<Findings> findings = unpack<Findings>(kSavedFormat, *saved);
+  if (!findings) {
+    return std::nullopt;
+  }
+  FitOutcome loaded(*std::move(findings));
+  loaded.saved_->get([&] { return saved; });
+  return loaded;
 }
 
 FitJob::FitJob(Digest name, WallTime due, std::shared_ptr<const Findings> last,
@@ -32,28 +39,16 @@ FitJob::FitJob(Digest name, WallTime due, std::shared_ptr<const Findings> last,
 
 std::size_t FitJob::stations() const { return news_->stations.size(); }
 
-FitOutcome FitJob::offer(FitOutcome more) {
-  const std::lock_guard lock(mutex_);
-  if (!outcome_.value) {
-    outcome_.value = std::move(more.value);
-  }
-  if (!outcome_.saved) {
-    outcome_.saved = std::move(more.saved);
-  }
-  return outcome_;
-}
-
 FitOutcome FitJob::findings() {
-  const FitOutcome known = offer({});
-  return known.value ? known
-                     : offer({std::make_shared<const Findings>(fit_region(*last_, *news_))});
+  return outcome_.get([&] { return FitOutcome(fit_region(*last_, *news_)); });
 }
-
-SharedBytes FitJob::save() { return offer({.saved = findings().save()}).saved; }
 
 bool FitJob::load(const SharedBytes& saved) {
   const std::optional<FitOutcome> loaded = FitOutcome::load(saved);
-  return loaded && offer(*loaded).value;
+  if (loaded) {
+    outcome_.get([&] { return *loaded; });
+  }
+  return loaded.has_value();
 }
 
 }  // namespace wam::engine

@@ -19,15 +19,41 @@ struct Findings;
 // No fit is due sooner after the tick in which it begins.
 constexpr Duration kShortestFitDelay = 200ms;
 
+// The first thread to offer a value wins. None waits for another's work, since that may have
+// crashed.
+template <class T>
+class SetOnce {
+ public:
+  template <class Make>
+  T get(Make make) {
+    const std::optional<T> known = offer(std::nullopt);
+    return known ? *known : offer(make()).value();
+  }
+
+ private:
+  std::optional<T> offer(std::optional<T> value) {
+    const std::lock_guard lock(mutex_);
+    return value_ ? value_ : value_ = std::move(value);
+  }
+
+  std::mutex mutex_;
+  std::optional<T> value_;
+};
+
 // Findings are most of the calibrator's state, and last for several checkpoints. So each is encoded
 // only once.
-struct FitOutcome {
-  std::shared_ptr<const Findings> value;
-  mutable SharedBytes saved;  // Null until then.
+class FitOutcome {
+ public:
+  explicit FitOutcome(Findings findings);
 
-  const Findings* operator->() const { return value.get(); }
-  [[nodiscard]] SharedBytes save() const;
+  const Findings* operator->() const { return value_.get(); }
+  [[nodiscard]] const std::shared_ptr<const Findings>& value() const { return value_; }
+  [[nodiscard]] SharedBytes save() const;  // Thread-safe.
   [[nodiscard]] static std::optional<FitOutcome> load(const SharedBytes& saved);
+
+ private:
+  std::shared_ptr<const Findings> value_;
+  std::shared_ptr<SetOnce<SharedBytes>> saved_ = std::make_shared<SetOnce<SharedBytes>>();
 };
 
 // Thread-safe.
@@ -40,22 +66,18 @@ class FitJob {
   [[nodiscard]] WallTime due() const { return due_; }
   [[nodiscard]] std::size_t stations() const;
 
-  // These two make it if need be. They never wait for another thread, which may have crashed.
+  // These two make it if need be.
   FitOutcome findings();
-  [[nodiscard]] SharedBytes save();
+  [[nodiscard]] SharedBytes save() { return findings().save(); }
   // Takes what save() gave elsewhere. False if it is damaged.
   [[nodiscard]] bool load(const SharedBytes& saved);
 
  private:
-  // Fills in what it lacks, and returns what it then has.
-  FitOutcome offer(FitOutcome more);
-
   Digest name_;
   WallTime due_;
   std::shared_ptr<const Findings> last_;
   std::shared_ptr<const Evidence> news_;
-  std::mutex mutex_;
-  FitOutcome outcome_;
+  SetOnce<FitOutcome> outcome_;
 };
 using FitJobs = std::vector<std::shared_ptr<FitJob>>;
 

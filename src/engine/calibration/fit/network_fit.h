@@ -70,7 +70,7 @@ class NetworkFit {
   };
   struct Region {
     Ecef centre = Ecef::Zero();  // Its own stations are nearer to this than to any other.
-    FitOutcome findings{std::make_shared<const Findings>()};
+    FitOutcome findings{Findings{}};
     std::vector<StoredReply> replies;  // Since the last fit began.
     std::uint32_t surprises = 0;       // Among those.
     bool was_surprised = false;        // By those of the last fit.
