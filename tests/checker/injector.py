@@ -21,6 +21,7 @@ from testbed import Status, Testbed, Trouble
 
 COPIES = 3
 METERED_S = 3
+DELETED_WITHIN_S = 10
 REFILLED_SHARE = 0.95  # Blocks that are packed afresh may take a little less room.
 
 
@@ -62,16 +63,21 @@ class Injector:
                                                silence_ms))
             self.save()
 
+    def require_refilled(self, name: str, before: int) -> None:
+        """It need not fetch what has just expired, and the others take a moment to delete that."""
+        held, deadline = self.bed.block_bytes(name), time.monotonic() + DELETED_WITHIN_S
+        others = self.bed.members.keys() - {name}
+        while held < REFILLED_SHARE * min(before, max(map(self.bed.block_bytes, others))):
+            if time.monotonic() > deadline:
+                raise Trouble(f"the all-clear came while {name} held {held} bytes of {before}")
+            time.sleep(0.2)
+
     def settle(self) -> tuple[list[str], list[str]]:
         """Waits for the all-clear. Returns the voters and the other nodes, each shuffled."""
         nodes = self.bed.wait_for_all_clear()["nodes"]
         self.cleared = True
         while self.wiped:
-            name, before = self.wiped.popitem()
-            # Retention may have taken some from all of them since.
-            before = min(before, max(map(self.bed.block_bytes, self.bed.members.keys() - {name})))
-            if (now := self.bed.block_bytes(name)) < REFILLED_SHARE * before:
-                raise Trouble(f"the all-clear came while {name} held {now} bytes of {before}")
+            self.require_refilled(*self.wiped.popitem())
         self.draw.shuffle(nodes)
         return ([node["name"] for node in nodes if node["voter"]],
                 [node["name"] for node in nodes if not node["voter"]])
