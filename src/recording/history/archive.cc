@@ -46,6 +46,19 @@ bool begins_history(const History& history, TickNumber checkpoint, TickNumber fl
          (checkpoint <= first_saved || std::cmp_greater(2 * folders, voters));
 }
 
+// Cuts name the engine, so each release that has a new one has its own edition of them.
+bool has_older_cuts(FileSystem& files, const Path& folder) {
+  const std::vector<FolderEntry> entries = files.list(folder / kCutsFolder);
+  if (entries.empty()) {
+    return false;
+  }
+  const Path path = folder / kCutsFolder / std::ranges::min(entries, {}, &FolderEntry::name).name;
+  const auto file = files.open(path);
+  const auto first =
+      file ? LabelReader(*file, path, kCutFormat, 0, file->size()).next<Cut>() : std::nullopt;
+  return first && first->body.edition != kCutFormat.edition();
+}
+
 class Archive {
  public:
   Archive(History& history, FileSystem& files, const Path& folder)
@@ -267,7 +280,8 @@ class Archive {
     }
     // The release that made its reports must still be able to read it, since no other replays them.
     const auto settings = read_file(files, folder / kSettingsFile, kSettingsFormat);
-    if (settings && settings->edition != kSettingsFormat.edition()) {
+    if ((settings && settings->edition != kSettingsFormat.edition()) ||
+        has_older_cuts(files, folder)) {
       throw Error(
           "{}: was made by an earlier release, which could no longer replay it if this one added "
           "to it; use a new folder",

@@ -618,6 +618,21 @@ TEST_F(Archives, OneInAnEarlierFormatIsLeftForTheReleaseThatReplaysIt) {
   EXPECT_TRUE(disk.snapshot() == before);
 }
 
+TEST_F(Archives, OneOfTheLastReleaseIsNotAddedTo) {
+  store_with_checkpoints({20});
+  add({at(25), at(30)});
+  const Path released = Path(WAM_SOURCE_DIR) / "tests/recording/format-6" / kCutsFolder;
+  const auto file =
+      real_file_system().open(released / real_file_system().list(released).front().name);
+  replace_file(disk, "archive" / Path(kCutsFolder) / disk.list("archive/cuts").front().name,
+               file->read(0, file->size()), Readers::kGroup);
+  EXPECT_THAT(
+      [&] {
+        add({at(25), at(40)});
+      },
+      ThrowsMessage<Error>(HasSubstr("was made by an earlier release")));
+}
+
 using Restore = Archives;
 
 TEST_F(Restore, ItsCutFollowsTheCopyAndNeverVoidsLaterHistory) {
