@@ -36,3 +36,6 @@ The find's script now gives 0 of 20 answers that blame stations, and 33 sentence
 - I took a wait of 30% of the time for starvation. Three nodes that shared three cores with compilers waited 19 to 48% at the peak, put nothing off, and were named in 13 of 21 samples. It is now 60%.
 - The times by step first came from the heartbeat's fields. Those are written once a tick, so calibration seemed to take 17 ms and all that follows none. Taken at the events, they are 3 and 18 ms at the peak.
 - Twenty busy loops starved nobody until each had a session of its own, since the scheduler shares a core out by session.
+- Only stops of 100 ms counted. An independent tester (a model) stopped a node for 80 ms of every 88, as a busy host does, and it was never named in 22 s. With all three so, a third of the answers blamed idle links.
+  The gauge's own lateness now counts from 15 ms, less what it waited for a core, which is told apart already. Both cases are named in 4 s, with no link blamed.
+- A node's clock is read from its heartbeats, so a queue of 13 s showed as a clock 13 s slow. Status no longer calls a clock slow while its messages queue.

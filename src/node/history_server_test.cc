@@ -208,7 +208,7 @@ class ServedAndRemote : public recording::Folders {
     bytes += serial::encode(reply).size();
     return std::async(std::launch::deferred, [this, reply, number = ++round_trips] {
       idle_waits += number == round_trips ? 1 : 0;
-      return reply;
+      return cluster::HistoryReply(reply);
     });
   }
 };

@@ -18,7 +18,9 @@ using cluster::MachineLoad;
 
 constexpr Duration kBetweenWakes = 50ms;
 constexpr Duration kBetweenSamples = 1s;
-constexpr Duration kShortestPause = 100ms;
+constexpr Duration kCertainPause = 100ms;
+// Less than that counts beyond this thread's wait for a core, as when a host runs other guests.
+constexpr Duration kShortestPause = 15ms;
 // With the time since their last heartbeats, the others then take it for gone, and it them.
 constexpr Duration kPauseThatLosesTouch = 200ms;
 constexpr Duration kTouchIsRegainedIn = 1s;
@@ -93,7 +95,9 @@ class MachineGauge::State {
 
   void note_lateness(SteadyTime now) {
     const Duration late = now - std::exchange(due_, now + kBetweenWakes);
-    if (late >= kShortestPause) {
+    const Duration waiting = own_thread_waiting();
+    const Duration stood_still = late - (waiting - std::exchange(waiting_, waiting));
+    if (late >= kCertainPause || stood_still >= kShortestPause) {
       ++pauses_;
       paused_ += late;
     }
@@ -115,7 +119,8 @@ class MachineGauge::State {
   std::deque<Sample> samples_;
   std::uint32_t pauses_ = 0;
   Duration paused_{};
-  std::mutex mutex_;  // For the rest.
+  Duration waiting_{};  // This thread's.
+  std::mutex mutex_;    // For the rest.
   std::condition_variable_any wake_;
   SteadyTime due_ = net::steady_now();
   SteadyTime out_of_touch_until_;

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 #include <limits>
+#include <optional>
 #include <sstream>
 #include <utility>
 
@@ -44,6 +45,16 @@ std::filesystem::path own_control_group() {
   return "/sys/fs/cgroup" + line.substr(std::min<std::size_t>(line.size(), 3));
 }
 
+// How long it has run, and how long it has waited for a core.
+std::optional<std::array<Duration, 2>> times_of_thread(const std::string& folder) {
+  std::int64_t running_ns = 0;
+  std::int64_t waiting_ns = 0;
+  if (!(std::ifstream(folder + "/schedstat") >> running_ns >> waiting_ns)) {
+    return std::nullopt;
+  }
+  return std::array{Duration(running_ns), Duration(waiting_ns)};
+}
+
 std::uint32_t quota_pct() {
   std::uint64_t quota_us = 0;
   std::uint64_t period_us = 0;
@@ -58,6 +69,11 @@ std::uint64_t allowed_memory_bytes() {
   const auto all = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
   std::uint64_t limit = 0;
   return std::ifstream(own_control_group() / "memory.max") >> limit ? std::min(limit, all) : all;
+}
+
+Duration own_thread_waiting() {
+  const auto times = times_of_thread("/proc/thread-self");
+  return times ? times->back() : 0s;
 }
 
 ProcessTimes ProcessReader::read() {
@@ -84,14 +100,13 @@ ProcessReader::Pair ProcessReader::rise_of(const std::string& name, Pair now) {
 }
 
 void ProcessReader::add_thread(const std::string& id) {
+  const std::string folder = "/proc/self/task/" + id;
+  const auto times = times_of_thread(folder);
   std::string name;
-  std::int64_t running_ns = 0;
-  std::int64_t waiting_ns = 0;
-  if (!(std::ifstream("/proc/self/task/" + id + "/comm") >> name) ||
-      !(std::ifstream("/proc/self/task/" + id + "/schedstat") >> running_ns >> waiting_ns)) {
+  if (!times || !(std::ifstream(folder + "/comm") >> name)) {
     return;
   }
-  const auto [ran, waited] = rise_of(id, {Duration(running_ns), Duration(waiting_ns)});
+  const auto [ran, waited] = rise_of(id, *times);
   const Job job = id == std::to_string(::getpid()) ? Job::kMessages : job_of(name);
   totals_.used.at(static_cast<std::size_t>(job)) += ran;
   totals_.own_waiting += job == Job::kMessages ? waited : 0s;

@@ -42,5 +42,6 @@ class ProcessReader {
 };
 
 [[nodiscard]] std::uint64_t allowed_memory_bytes();
+[[nodiscard]] Duration own_thread_waiting();  // For a core, since it began.
 
 }  // namespace wam::node

@@ -47,6 +47,7 @@ struct FilePiece {
   Bytes bytes;
 };
 
+// NOLINTNEXTLINE(clang-analyzer-core.uninitialized.Assign): it cannot see what fills a future.
 struct FileContents {
   bool exists = false;
   std::uint64_t size = 0;

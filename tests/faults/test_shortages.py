@@ -46,13 +46,13 @@ def crowded(machines: list[Machine]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def stuttering(machine: Machine) -> Iterator[None]:
+def stuttering(machine: Machine, run_s: float = 0.3, stop_s: float = 0.3) -> Iterator[None]:
     done = threading.Event()
 
     def stutter() -> None:
-        while not done.wait(0.3):
+        while not done.wait(run_s):
             machine.signal(signal.SIGSTOP)
-            time.sleep(0.3)
+            time.sleep(stop_s)
             machine.signal(signal.SIGCONT)
 
     thread = threading.Thread(target=stutter)
@@ -148,6 +148,10 @@ class Shortages(unittest.TestCase):
             for status in self.watch(("n1", "steadiness")):
                 self.assertFalse(status["survives_one_failure"])
                 self.assertNotRegex(" ".join(status["problems"]), "n[23] is down")
+
+    def test_short_stops_are_a_stutter_too(self) -> None:
+        with stuttering(self.rig.machines[1], run_s=0.01, stop_s=0.08):
+            self.watch(("n2", "steadiness"))
 
     def test_two_processors(self) -> None:
         if len(os.sched_getaffinity(0)) < 3:

@@ -78,6 +78,13 @@ void add_members(const Mesh& mesh, TickNumber settled, WallTime now, NodeStatus&
   };
   const bool doubts_all = has_just_paused(mesh.mine()) || is_held_up(mesh.self());
   list([&](NodeId node) { return doubts_all || is_held_up(node); });
+  const auto self = std::ranges::find(status.members, mesh.self(),
+                                      [](const MemberStatus& node) { return node.member.id; });
+  for (MemberStatus& node : status.members) {
+    if (self != status.members.end() && may_only_seem_slow(node, *self)) {
+      node.clock_error = {};
+    }
+  }
 }
 
 // An overload sets in sooner than means of some seconds show it, and one stage may be too slow

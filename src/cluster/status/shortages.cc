@@ -16,6 +16,7 @@ constexpr std::uint32_t kFullPct = 90;
 constexpr std::uint32_t kEngineHeldUpPct = 50;
 constexpr std::uint32_t kFewestPauses = 3;
 constexpr std::uint32_t kStutteringPct = 25;
+constexpr std::uint32_t kHeldUpPct = 2;
 constexpr std::uint32_t kSlowSyncUs = 50'000;
 constexpr std::uint32_t kLongQueueMs = 35;
 
@@ -44,7 +45,7 @@ std::optional<Lack> lack_of(const MachineLoad& machine) {
 // A node that is held up is late to send and to read, which looks like a queue at the other end.
 bool is_held_up(const MemberStatus* node) {
   const MachineLoad& machine = load_of(node).machine;
-  return machine.pauses > 0 || lack_of(machine) == Lack::kCpu;
+  return machine.paused_pct >= kHeldUpPct || lack_of(machine) == Lack::kCpu;
 }
 
 bool is_queued(const MemberStatus* from, const MemberStatus* to) {
@@ -100,6 +101,10 @@ std::string list_text(std::vector<std::string> names) {
 
 bool stutters(const MachineLoad& machine) {
   return machine.pauses >= kFewestPauses && machine.paused_pct >= kStutteringPct;
+}
+
+bool may_only_seem_slow(const MemberStatus& node, const MemberStatus& observer) {
+  return node.clock_error < 0s && observer.load && is_queued(&node, &observer);
 }
 
 ClusterLoad judge_load(std::span<const MemberStatus> members) {

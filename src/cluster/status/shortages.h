@@ -11,6 +11,9 @@ namespace wam::cluster {
 // It stands still again and again, for much of the time.
 [[nodiscard]] bool stutters(const MachineLoad& machine);
 
+// Its clock is read from messages, and those wait in a queue.
+[[nodiscard]] bool may_only_seem_slow(const MemberStatus& node, const MemberStatus& observer);
+
 // Members with no `load` are left out. `put_off_pct` is the caller's to set.
 [[nodiscard]] ClusterLoad judge_load(std::span<const MemberStatus> members);
 

@@ -74,6 +74,26 @@ TEST_F(Shortages, ALinkIsNamedByTheEndThatItsQueuesShare) {
   EXPECT_THAT(said(), ElementsAre("n1 has a slow disk", "n2 has a full link"));
 }
 
+TEST_F(Shortages, AMomentsPauseHidesNoFullLink) {
+  make("abc");
+  queue(2, 1);
+  queue(2, 3);
+  machine(2).pauses = 1;
+  EXPECT_THAT(said(), ElementsAre("n2 has a full link"));
+  machine(2).paused_pct = 2;
+  EXPECT_THAT(said(), IsEmpty());
+}
+
+TEST_F(Shortages, AQueueCanMakeAClockSeemSlowButNotFast) {
+  make("abc");
+  queue(2, 1);
+  nodes[1].clock_error = -13s;
+  EXPECT_TRUE(may_only_seem_slow(nodes[1], nodes[0]));
+  EXPECT_FALSE(may_only_seem_slow(nodes[1], nodes[2]));
+  nodes[1].clock_error = 13s;
+  EXPECT_FALSE(may_only_seem_slow(nodes[1], nodes[0]));
+}
+
 TEST_F(Shortages, OnePauseIsNoStutter) {
   EXPECT_FALSE(stutters({.pauses = 1, .paused_pct = 80}));
   EXPECT_FALSE(stutters({.pauses = 3, .paused_pct = 7}));
