@@ -90,11 +90,17 @@ constexpr auto kLayouts = [] {
   return layouts;
 }();
 
+bool is_squitter(const Frame& frame) {
+  const Layout& layout = kLayouts[frame.bytes[0]];
+  return (mask(layout.overlay_limit == 1) & mask(frame.size == kLongSize)) != 0;
+}
+
 // Mode S keeps the order in which Mode A/C sends its pulses: C1 A1 C2 A2 C4 A4 X B1 D1 B2 D2 B4 D4.
 Code code_of_field(std::uint32_t field) {
   constexpr std::array<Code, 13> kPulses{010,  01000, 020,  02000, 040,  04000, 0,
                                          0100, 01,    0200, 02,    0400, 04};
   std::uint32_t code = 0;
+#pragma GCC unroll 13
   for (std::size_t i = 0; i < kPulses.size(); ++i) {
     code |= (field >> (12 - i) & 1) * kPulses[i];
   }
@@ -116,7 +122,7 @@ std::optional<PressureAltitude> altitude_of_field(std::uint32_t field) {
 }
 
 bool is_adsb_message(const Frame& frame, int type_and_subtype) {
-  return adsb_type_code(frame) && frame.bytes[4] == type_and_subtype;
+  return frame.bytes[4] == type_and_subtype && is_squitter(frame);
 }
 
 // Of a transponder that can tell: 4 on the ground, 5 in the air.
@@ -169,26 +175,25 @@ std::int32_t detail::packed_sender(const Frame& frame) {
 }
 
 bool has_altitude_field(const Frame& frame) {
-  const int format = sound_format(frame);
-  if (format == 0 || format == 4 || format == 16 || format == 20) {
-    return true;
-  }
-  const int type = adsb_type_code(frame).value_or(-1);
-  return type == 0 || (type >= 9 && type <= 18);
+  constexpr std::uint32_t kFormats = 1U << 0 | 1U << 4 | 1U << 16 | 1U << 20;
+  constexpr std::uint32_t kTypes = 1U << 0 | ((1U << 19) - (1U << 9));
+  const std::uint32_t by_format =
+      kFormats >> downlink_format(frame) & mask(sound_format(frame) >= 0);
+  return ((by_format | (kTypes >> (frame.bytes[4] >> 3) & mask(is_squitter(frame)))) & 1U) != 0;
 }
 
-std::optional<PressureAltitude> mode_s_altitude(const Frame& frame) {
+[[gnu::flatten]] std::optional<PressureAltitude> mode_s_altitude(const Frame& frame) {
   if (!has_altitude_field(frame)) {
     return std::nullopt;
   }
-  if (!adsb_type_code(frame)) {
+  if (!is_squitter(frame)) {
     return altitude_of_field(frame_bits(frame, 20, 13));
   }
   const std::uint32_t field = frame_bits(frame, 41, 12);  // As above, less the metric bit.
   return altitude_of_field((field & 0xFC0) << 1 | (field & 0x3F));
 }
 
-std::optional<Code> mode_s_squawk(const Frame& frame) {
+[[gnu::flatten]] std::optional<Code> mode_s_squawk(const Frame& frame) {
   const int format = sound_format(frame);
   if (format == 5 || format == 21) {
     return code_of_field(frame_bits(frame, 20, 13));
@@ -217,7 +222,7 @@ std::optional<int> adsb_version(const Frame& frame) {
   return frame_bits(frame, 73, 3);
 }
 
-FlightStatus mode_s_status(const Frame& frame) {
+[[gnu::flatten]] FlightStatus mode_s_status(const Frame& frame) {
   const std::uint32_t field = frame_bits(frame, 6, 3);
   switch (sound_format(frame)) {
     case 4:
@@ -236,7 +241,7 @@ FlightStatus mode_s_status(const Frame& frame) {
   }
 }
 
-bool has_callsign_field(const Frame& frame) {
+[[gnu::flatten]] bool has_callsign_field(const Frame& frame) {
   const int format = sound_format(frame);
   if (format == 20 || format == 21) {
     return frame.bytes[4] == 0x20;
@@ -266,11 +271,7 @@ std::optional<std::string> mode_s_callsign(const Frame& frame) {
 }
 
 std::optional<int> adsb_type_code(const Frame& frame) {
-  const int format = sound_format(frame);
-  if (format == 17 || (format == 18 && speaks_for_itself(frame.bytes[0]))) {
-    return frame.bytes[4] >> 3;
-  }
-  return std::nullopt;
+  return is_squitter(frame) ? std::optional(frame.bytes[4] >> 3) : std::nullopt;
 }
 
 }  // namespace wam

@@ -1,6 +1,7 @@
 #include "radio/registers.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wam {
 namespace {
@@ -10,7 +11,12 @@ constexpr double kAngleStepDeg = 90.0 / 512;
 // Reads fields in turn. Each has a status bit before it, and is all zeros unless that is set.
 class Fields {
  public:
-  explicit Fields(const RegisterBits& bits) : bits_(bits) {}
+  explicit Fields(const RegisterBits& bits) {
+#pragma GCC unroll 7
+    for (const std::uint8_t byte : bits) {
+      left_ = (left_ | byte) << 8;
+    }
+  }
 
   template <class Number>
   std::optional<Number> next(int count, Number step, Number zero = 0) {
@@ -34,20 +40,17 @@ class Fields {
 
  private:
   int take(int count) {
-    next_ += count;
-    return register_field(bits_, next_ - count, count);
+    return static_cast<int>(std::exchange(left_, left_ << count) >> (64 - count));
   }
 
   std::optional<int> next_steps(int count) {
-    if (take(1) != 0) {
-      return take(count);
-    }
-    reserved(count);
-    return std::nullopt;
+    const bool is_given = take(1) != 0;
+    const int steps = take(count);
+    sound_ &= is_given || steps == 0;
+    return is_given ? std::optional(steps) : std::nullopt;
   }
 
-  RegisterBits bits_;
-  int next_ = 1;
+  std::uint64_t left_ = 0;  // From the highest bit down.
   bool sound_ = true;
 };
 
@@ -59,7 +62,7 @@ Frame as_squitter(const RegisterBits& bits) {
   return frame;
 }
 
-std::optional<VerticalIntention> vertical_intention(const RegisterBits& bits) {
+[[gnu::flatten]] std::optional<VerticalIntention> vertical_intention(const RegisterBits& bits) {
   Fields fields(bits);
   const VerticalIntention values{fields.next(12, 16), fields.next(12, 16),
                                  fields.next(12, 0.1, 800.0)};
@@ -70,7 +73,7 @@ std::optional<VerticalIntention> vertical_intention(const RegisterBits& bits) {
   return fields.if_sound(values);
 }
 
-std::optional<TrackAndTurn> track_and_turn(const RegisterBits& bits) {
+[[gnu::flatten]] std::optional<TrackAndTurn> track_and_turn(const RegisterBits& bits) {
   Fields fields(bits);
   const TrackAndTurn values{fields.next_signed(10, 45.0 / 256), fields.next(11, kAngleStepDeg),
                             fields.next(10, 2), fields.next_signed(10, 1.0 / 32),
@@ -78,7 +81,7 @@ std::optional<TrackAndTurn> track_and_turn(const RegisterBits& bits) {
   return fields.if_sound(values);
 }
 
-std::optional<HeadingAndSpeed> heading_and_speed(const RegisterBits& bits) {
+[[gnu::flatten]] std::optional<HeadingAndSpeed> heading_and_speed(const RegisterBits& bits) {
   Fields fields(bits);
   const HeadingAndSpeed values{fields.next(11, kAngleStepDeg), fields.next(10, 1),
                                fields.next(10, 0.004), fields.next_signed(10, 32),

@@ -227,6 +227,11 @@ class ClockTable {
   // The part of a reception's variance that the station's next receptions repeat, at the least.
   [[nodiscard]] float steady_ns2(StationIndex station) const { return clocks_[station].steady_ns2; }
   [[nodiscard]] bool is_untested(StationIndex station) const { return clocks_[station].untested; }
+  [[nodiscard]] bool is_settled(StationIndex station) const {
+    const StationClock& clock = clocks_[station];
+    return !clock.untested && clock.source == TimeSource::kBeacon &&
+           clock.measured_count == StationClock::kRemembered;
+  }
   [[nodiscard]] Duration utc_doubt(StationIndex station) const {
     return clocks_[station].utc_doubt_ms * 1ms;
   }

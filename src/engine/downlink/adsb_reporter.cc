@@ -33,9 +33,9 @@ constexpr Duration kMotionLasts = 5s;
 constexpr Duration kQualityLasts = 24s;
 
 CompactPosition compact(const RegisterBits& bits) {
-  return {register_field(bits, 22, 1) != 0,
-          static_cast<std::uint32_t>(register_field(bits, 23, 17)),
-          static_cast<std::uint32_t>(register_field(bits, 40, 17))};
+  const std::uint32_t high = (bits[2] << 8 | bits[3]) << 8 | bits[4];  // Bits 17 to 40.
+  return {(high >> 18 & 1U) != 0, high >> 1 & 0x1FFFFU,
+          ((high & 1U) << 8 | bits[5]) << 8 | bits[6]};
 }
 
 // Of two of one parity. A step is 5.1 m or somewhat more.

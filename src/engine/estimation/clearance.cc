@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/estimation/linear_fix.h"
 #include "engine/solving/limits.h"
 #include "geo/maths.h"
 
@@ -12,14 +13,15 @@ namespace {
 
 using maths::square;
 
-// The fixes that are averaged for one report span a second. The trials are in journal/gate-cost.md.
-constexpr Duration kLasts = 1200ms;
+// Until the next report's fix is weighed. The trials are in journal/fewer-fixes.md.
+constexpr Duration kLasts = 5500ms;
+// A report's fix renews it in full only within this of its end.
+constexpr Duration kRenewedWithin = 1500ms;
 // The gate itself takes no notice of a fault that moves a fix by less.
 constexpr double kOnCourseM = 30;
 // Only a track that is known so well bears a fix out.
 constexpr double kSharpM = 25;
-constexpr int kFewestSpare = 2;
-constexpr double kMostCoarserHeight = 1.5;
+constexpr int kSpareToTest = 2;
 // The next fix may well do better, and should not take that on.
 constexpr double kDoubtfulHeightM = 140;
 // But with its share of lasting errors, no fix that is coarser than this can bear a height out.
@@ -40,7 +42,7 @@ Eigen::Matrix2d root_of(const Eigen::Matrix2d& covariance_m2) {
 
 }  // namespace
 
-void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
+[[gnu::flatten]] void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
   if (!fix.risk || !fix.risk->was_weighed) {
     return;
   }
@@ -49,36 +51,57 @@ void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
     *this = {};
     return;
   }
-  until_ = track.time() + kLasts;
   const Eigen::Matrix2d per_m = root_of(fix.covariance_m2).inverse();
   lasting_ = (per_m * fix.risk->lasting_m2 * per_m).cast<float>();
   variance_m2_ = static_cast<float>(fix.covariance_m2.trace());
-  timed_sigma_m_ = static_cast<float>(fix.timed_height.value_or(Height{}).sigma_m);
-  timed_height_m2_ = static_cast<float>(fix.risk->timed_height_m2);
   mapped_height_m2_ = static_cast<float>(fix.risk->mapped_height_m2);
+  // A doubt of the height that was only carried over grows no younger by it.
+  if (fix.risk->timed_height_m2 != timed_height_m2(track.time(), fix)) {
+    until_ = track.time() + kLasts;
+    spare_ = static_cast<std::uint8_t>(std::min(fix.spare, kSpareToTest));
+    timed_sigma_m_ = static_cast<float>(fix.timed_height.value_or(Height{}).sigma_m);
+    timed_height_m2_ = static_cast<float>(fix.risk->timed_height_m2);
+  }
 }
 
-std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent,
-                                       const Fix& fix) const {
-  const bool is_quiet = fix.spare >= kFewestSpare && fix.left_out == 0 && !fix.rival &&
-                        fix.chi_square < chi_square_limit(fix.spare);
-  const double timed_sigma_m = fix.timed_height.value_or(Height{}).sigma_m;
-  const bool may_do_better = timed_height_m2_ > square(kDoubtfulHeightM) && fix.timed_height &&
-                             timed_sigma_m < kUsefulHeightM;
-  if (sent >= until_ || may_do_better || !is_quiet || fix.height_is_own ||
-      timed_sigma_m > kMostCoarserHeight * timed_sigma_m_ || !is_on_course(track, sent, fix)) {
+// The course says nothing of the height, whose risk is known only for a fix like the last.
+bool Clearance::is_alike(const Fix& fix) const {
+  return fix.spare >= spare_ && fix.left_out == 0 && fix.chi_square < chi_square_limit(fix.spare) &&
+         timed_sigma_m_ > 0 && timed_height_m2_ < square(kDoubtfulHeightM);
+}
+
+// Stations share some of their lasting errors, so more of them take less off that than off the
+// noise.
+double Clearance::scaled_m2(double timed_sigma_m) const {
+  const double coarser = timed_sigma_m_ > 0 ? timed_sigma_m / timed_sigma_m_ : 1;
+  return coarser * std::max(coarser, 1.0) * timed_height_m2_;
+}
+
+std::optional<double> Clearance::timed_height_m2(WallTime sent, const Fix& fix) const {
+  return sent < until_ - kRenewedWithin && fix.timed_height && !fix.rival && !fix.height_is_own &&
+                 is_alike(fix)
+             ? std::optional(scaled_m2(fix.timed_height->sigma_m))
+             : std::nullopt;
+}
+
+[[gnu::flatten]] std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent,
+                                                        const Fix& fix) const {
+  if (sent >= until_ || fix.rival || fix.height_is_own || !is_on_course(track, sent, fix)) {
+    return std::nullopt;
+  }
+  const bool alike = is_alike(fix);
+  const double timed_sigma_m = fix.timed_height ? fix.timed_height->sigma_m : kUsefulHeightM;
+  if (!alike && timed_sigma_m < kUsefulHeightM) {
     return std::nullopt;
   }
   const Eigen::Matrix2d root_m = root_of(fix.covariance_m2);
-  const double coarser = timed_sigma_m > timed_sigma_m_ ? timed_sigma_m / timed_sigma_m_ : 1;
-  // Stations share some of their lasting errors, so more of them take less off that than off the
-  // noise.
   const double sharper = std::sqrt(std::max(variance_m2_ / fix.covariance_m2.trace(), 1.0));
-  return Risk{.lasting_m2 = sharper * root_m * lasting_.cast<double>() * root_m,
-              .timed_height_m2 = square(coarser) * timed_height_m2_,
-              .mapped_height_m2 = mapped_height_m2_,
-              .is_aloft = false,
-              .was_weighed = false};
+  return Risk{
+      .lasting_m2 = sharper * root_m * lasting_.cast<double>() * root_m,
+      .timed_height_m2 = std::max(scaled_m2(timed_sigma_m), alike ? 0 : square(kCoarseHeightM)),
+      .mapped_height_m2 = mapped_height_m2_,
+      .is_aloft = false,
+      .was_weighed = false};
 }
 
 }  // namespace wam::engine

@@ -44,30 +44,54 @@ TEST_F(Cleared, AFixOnCourseTakesTheLastRiskAtItsOwnScale) {
   EXPECT_NEAR(risk.timed_height_m2, 196, 0.01);
 
   fix.covariance_m2 = fix_at(0).covariance_m2 / 4;
+  fix.timed_height = Height{3000, 20};
   EXPECT_NEAR(next(fix).value().lasting_m2(0, 0), 4.5, 0.01);
+  EXPECT_NEAR(next(fix).value().timed_height_m2, 50, 0.01);
 }
 
 TEST_F(Cleared, AnyOtherIsWeighed) {
   EXPECT_FALSE(next(fix_at(40)));
   for (const auto spoil : std::initializer_list<void (*)(Fix&)>{
-           [](Fix& fix) { fix.spare = 1; }, [](Fix& fix) { fix.left_out = 1; },
-           [](Fix& fix) { fix.chi_square = 20; }, [](Fix& fix) { fix.height_is_own = true; },
-           [](Fix& fix) {
-             fix.timed_height = Height{3000, 70};
-           }}) {
+           [](Fix& fix) { fix.height_is_own = true; }, [](Fix& fix) { fix.rival.emplace(); }}) {
     Fix fix = fix_at(0);
     spoil(fix);
     EXPECT_FALSE(next(fix));
   }
 }
 
+TEST_F(Cleared, AFixThatIsLessWellTestedIsWeighedOrHasItsHeightInDoubt) {
+  for (const auto spoil : std::initializer_list<void (*)(Fix&)>{
+           [](Fix& fix) { fix.spare = 1; }, [](Fix& fix) { fix.left_out = 1; },
+           [](Fix& fix) { fix.chi_square = 20; }}) {
+    Fix fix = fix_at(0);
+    spoil(fix);
+    EXPECT_FALSE(next(fix));
+    fix.timed_height = Height{3000, 160};
+    EXPECT_GE(next(fix).value().timed_height_m2, 300 * 300);
+  }
+}
+
 TEST_F(Cleared, FixesThatWereNotWeighedVouchForNoOthers) {
+  Fix anew = fix_at(0);
+  anew.risk.value().timed_height_m2 = 200;
+  follow(anew);
   int vouched = 0;
-  for (Fix fix = fix_at(0); vouched < 20 && next(fix); ++vouched) {
+  for (Fix fix = fix_at(0); vouched < 100 && next(fix); ++vouched) {
     fix.risk = next(fix);
     follow(fix);
   }
-  EXPECT_EQ(vouched, 5);
+  EXPECT_EQ(vouched, 27);
+}
+
+TEST_F(Cleared, TheTimedHeightIsWeighedAgainHoweverOftenThePlaceIs) {
+  Fix fix = fix_at(0);
+  fix.risk.value().timed_height_m2 = 200;
+  int spared = 0;
+  for (follow(fix); spared < 100 && clearance.timed_height_m2(track.time() + 200ms, fix) == 200;
+       follow(fix)) {
+    ++spared;
+  }
+  EXPECT_EQ(spared, 19);
 }
 
 TEST_F(Cleared, ADoubtOfTheHeightIsTakenOnOnlyByAFixThatCouldNotLiftIt) {

@@ -37,7 +37,8 @@ LastingError::LastingError(const Eigen::Matrix2d& fix_covariance_m2, double shar
       lasting_(static_cast<float>(share) * information_),
       share_(static_cast<float>(share)) {}
 
-void LastingError::on_fix(const Fix& fix, const Eigen::Matrix2d& covariance_m2, double gain) {
+[[gnu::flatten]] void LastingError::on_fix(const Fix& fix, const Eigen::Matrix2d& covariance_m2,
+                                           double gain) {
   const auto weight = static_cast<float>(share_ == 0 ? 1 : std::clamp(gain, kLeastWeight, 1.0));
   const Eigen::Matrix2d information = covariance_m2.inverse();
   information_ += weight * (information.cast<float>() - information_);
@@ -66,7 +67,7 @@ void LastingError::on_full_fix(Fix fix, double apart_m) {
 Eigen::Matrix2d LastingError::fix_m2() const { return information_.cast<double>().inverse(); }
 
 // Residuals that stay larger than the stations' noise explains show errors that stand still.
-Eigen::Matrix2d LastingError::covariance_m2() const {
+[[gnu::flatten]] Eigen::Matrix2d LastingError::covariance_m2() const {
   const Eigen::Matrix2d usual_m2 = fix_m2();
   return usual_m2 * lasting_.cast<double>() * usual_m2 + std::max(0.0, misfit_ - 1.0) * usual_m2 +
          doubt_m2_ * Eigen::Matrix2d::Identity();

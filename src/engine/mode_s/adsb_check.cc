@@ -18,8 +18,9 @@ constexpr double kMostBehindM = 240;
 // Of our own error. An accusation needs more certainty than an acquittal.
 constexpr double kAccusingSigmas = 3;
 constexpr double kAcquittingSigmas = 2;
-// A comparison costs as much as a solve, so an undoubted verdict is checked only this often.
+// An undoubted verdict is checked no sooner than the first of these, and is due at the second.
 constexpr Duration kAdsbCheckEvery = 1500ms;
+constexpr Duration kPositionWantedAfter = 2s;
 // It outlasts the wait for the next fix, and a few positions that are garbled.
 constexpr Duration kAdsbVerdictLasts = 7s;
 
@@ -38,9 +39,20 @@ bool states_integrity(const Frame& position) {
   return type != 18 && type != 22;
 }
 
+// Empty unless `frame` has one in the air.
+std::optional<Ecef> claim_of(const Frame& frame, const Ecef& near) {
+  const std::optional<CompactPosition> compact = adsb_position(frame);
+  const std::optional<Geodetic> claimed =
+      compact ? locate(*compact, to_geodetic(near)) : std::nullopt;
+  return claimed ? std::optional(to_ecef(*claimed)) : std::nullopt;
+}
+
 // kNotHeard if our own position is too vague to tell.
-AdsbVerdict judge(const Eigen::Vector2d& miss_m,
-                  const std::optional<Eigen::Vector2d>& velocity_m_per_s, double sigma_m) {
+AdsbVerdict judge(const Ecef& claimed, const TrackEstimate& ours, const TrackFilter& track) {
+  const Ecef& place = ours.position_ecef_m;
+  const Eigen::Vector2d miss_m = rough_axes(place).topRows<2>() * (claimed - place);
+  const std::optional<Eigen::Vector2d> velocity_m_per_s = track.velocity_m_per_s();
+  const double sigma_m = major_sigma_m(ours.covariance_m2);
   double behind_m = kMostBehindM;
   if (velocity_m_per_s) {
     behind_m = std::min({behind_m, -miss_m.dot(velocity_m_per_s->normalized()),
@@ -77,11 +89,16 @@ void AdsbCheck::hear(const Frame& frame, WallTime time) {
 }
 
 void AdsbCheck::note_listening(WallTime from, Duration span) {
-  awaited_ += wants_position(from) ? span : 0s;
+  if (const std::optional<WallTime> wanted = position_wanted_from()) {
+    awaited_ += std::clamp<Duration>(from + span - *wanted, 0s, span);
+  }
 }
 
-bool AdsbCheck::wants_position(WallTime now) const {
-  return heard_.ns != 0 && (withdrawn_ ? !is_lost() : doubted_ || now - heard_ > kAdsbCheckEvery);
+std::optional<WallTime> AdsbCheck::position_wanted_from() const {
+  if (heard_.ns == 0 || (withdrawn_ && is_lost())) {
+    return std::nullopt;
+  }
+  return withdrawn_ || doubted_ ? heard_ : heard_ + kPositionWantedAfter;
 }
 
 bool AdsbCheck::wants_velocity() const {
@@ -95,28 +112,16 @@ bool AdsbCheck::is_lost() const {
 }
 
 void AdsbCheck::compare(const Frame& frame, const Fix& fix, const TrackFilter& track) {
-  if (!doubted_ && track.time() - compared_ < kAdsbCheckEvery) {
-    return;
-  }
-  const std::optional<CompactPosition> compact = adsb_position(frame);
-  if (!compact) {
+  if ((!doubted_ && track.time() - compared_ < kAdsbCheckEvery) || !adsb_position(frame)) {
     return;
   }
   const TrackEstimate ours = track.estimate();
-  const std::optional<Geodetic> claimed = locate(*compact, to_geodetic(ours.position_ecef_m));
-  if (!claimed) {
-    return;
-  }
-  const Ecef claimed_m = to_ecef(*claimed);
-  const auto judge_from = [&](const Ecef& place_m, const Eigen::Matrix2d& covariance_m2) {
-    return judge((rough_axes(place_m) * (claimed_m - place_m)).head<2>(), track.velocity_m_per_s(),
-                 major_sigma_m(covariance_m2));
-  };
-  const AdsbVerdict verdict = judge_from(ours.position_ecef_m, ours.covariance_m2);
+  const std::optional<Ecef> claimed = claim_of(frame, ours.position_ecef_m);
+  const AdsbVerdict verdict = claimed ? judge(*claimed, ours, track) : AdsbVerdict::kNotHeard;
   // Fixes in doubt hardly steer a track, so in a turn it can be the track that has strayed.
   if (verdict == AdsbVerdict::kNotHeard ||
       (verdict == AdsbVerdict::kFalse &&
-       judge_from(fix.position_ecef_m, fix.covariance_m2) == AdsbVerdict::kSound)) {
+       judge(*claimed, {fix.position_ecef_m, fix.covariance_m2}, track) == AdsbVerdict::kSound)) {
     return;
   }
   // It takes two comparisons to accuse an aircraft, and two to clear it.
@@ -125,8 +130,23 @@ void AdsbCheck::compare(const Frame& frame, const Fix& fix, const TrackFilter& t
   if (!doubted_) {
     verdict_ = verdict;
     compared_ = track.time();
-    distance_dm_ = static_cast<std::uint32_t>(10 * (claimed_m - ours.position_ecef_m).norm());
+    distance_dm_ = static_cast<std::uint32_t>(10 * (*claimed - ours.position_ecef_m).norm());
   }
+}
+
+bool AdsbCheck::take_if_sound(const Frame& frame, WallTime time, const TrackFilter& track) {
+  if (verdict_ != AdsbVerdict::kSound || doubted_ || withdrawn_) {
+    return false;
+  }
+  const TrackEstimate ours = track.predict(time);
+  const std::optional<Ecef> claimed = claim_of(frame, ours.position_ecef_m);
+  if (!claimed || judge(*claimed, ours, track) != AdsbVerdict::kSound) {
+    return false;
+  }
+  hear(frame, time);
+  compared_ = time;
+  distance_dm_ = static_cast<std::uint32_t>(10 * (*claimed - ours.position_ecef_m).norm());
+  return true;
 }
 
 void AdsbCheck::describe(Report& report) const {

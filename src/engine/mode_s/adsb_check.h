@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <tuple>
 
 #include "engine/estimation/track_filter.h"
@@ -19,9 +20,12 @@ class AdsbCheck {
   void note_listening(WallTime from, Duration span);
   // `track` has just taken `fix`, which is this reply's.
   void compare(const Frame& frame, const Fix& fix, const TrackFilter& track);
+  // Takes a position that was not solved, if it is as sound as the last. `time` may be after the
+  // track's last fix.
+  [[nodiscard]] bool take_if_sound(const Frame& frame, WallTime time, const TrackFilter& track);
 
-  // Whether the next position should be solved, to show that they go on.
-  [[nodiscard]] bool wants_position(WallTime now) const;
+  // From then on a position is wanted, to show that they go on. Empty if none is expected.
+  [[nodiscard]] std::optional<WallTime> position_wanted_from() const;
   // Whether the next velocity should be, to show that a set whose positions are overdue has a fix.
   [[nodiscard]] bool wants_velocity() const;
 

@@ -70,6 +70,16 @@ class FieldClaim {
            });
   }
 
+  // Whether no source says anything but nought, as is usual for a flag.
+  [[nodiscard]] bool is_blank() const {
+    bool is_set = false;
+#pragma GCC unroll 4
+    for (const Statement& each : statements_) {
+      is_set |= each.value != Value{};
+    }
+    return !is_set;
+  }
+
   [[nodiscard]] const Statement& of(std::size_t source) const { return statements_[source]; }
   [[nodiscard]] WallTime last_heard() const {
     return std::ranges::max_element(statements_, {}, &Statement::heard)->heard;

@@ -16,7 +16,7 @@ constexpr Duration kLongestUnheard = 10s;
 
 constexpr Duration kRadarTurn = 13s;  // The slowest.
 
-// A squawk is renewed without solving the reply. The others take a solve.
+// A squawk and a callsign are renewed without solving the reply. Flags take a solve.
 constexpr Duration kSquawkRenewedEvery = 1s;
 constexpr Duration kFlagRenewedEvery = 2s;
 constexpr Duration kCallsignRenewedEvery = 20s;
@@ -30,6 +30,9 @@ constexpr std::uint8_t kLastOldVersion = 2;  // Of ADS-B.
 // A source that cannot tell says no, so a yes counts for more.
 template <class Value, std::size_t kSources>
 Value flag(const FieldClaim<Value, kSources>& claim, WallTime now) {
+  if (claim.is_blank()) {
+    return {};
+  }
   const auto* best =
       claim.best(now, kFlagLasts, [](Value value, std::size_t /*source*/) { return value; });
   return best != nullptr ? best->value : Value{};
@@ -72,6 +75,8 @@ AddressType address_type_of(const Frame& squitter) {
 
 void ModeSClaims::hear(const Frame& frame, WallTime time) {
   const raw::Source source = raw::source(frame);
+  const bool has_callsign = has_callsign_field(frame);
+  const bool has_new_callsign = has_callsign && raw::callsign(frame) != words_.callsign[source];
   words_.note(frame);
   if (time - std::exchange(heard_, time) > kLongestUnheard) {
     change_missed_ = time;
@@ -89,8 +94,10 @@ void ModeSClaims::hear(const Frame& frame, WallTime time) {
   if (const std::optional<int> version = adsb_version(frame)) {
     adsb_version_ = static_cast<std::uint8_t>(*version);
   }
-  if (has_callsign_field(frame)) {
+  if (has_new_callsign) {
     callsign_.hear(source, mode_s_callsign(frame).value_or(""), time);
+  } else if (has_callsign) {
+    callsign_.hear(source, callsign_.of(source).value, time);
   }
   hear_status(source, status, time);
 }
@@ -185,6 +192,9 @@ raw::Words ModeSClaims::known(WallTime now) const {
       words.squawk[source] = unknown.squawk[source];
     }
   }
+  if (alert_.is_blank() && ident_.is_blank() && on_ground_.is_blank()) {
+    return words;
+  }
   for (std::size_t source = 0; source < raw::kSourceCount; ++source) {
     if (wants_renewal(alert_, source, now) || wants_renewal(ident_, source, now) ||
         wants_renewal(on_ground_, source, now)) {
@@ -192,6 +202,12 @@ raw::Words ModeSClaims::known(WallTime now) const {
     }
   }
   return words;
+}
+
+bool ModeSClaims::only_renews(const Frame& frame, WallTime now, raw::Words known) const {
+  known.callsign = words_.callsign;
+  return has_callsign_field(frame) && known.news(frame) == 0 &&
+         !callsign_.is_contested(raw::source(frame), now, kIdentityLasts);
 }
 
 void ModeSClaims::describe(Duration period, Report& report) const {

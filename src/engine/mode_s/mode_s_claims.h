@@ -27,6 +27,8 @@ class ModeSClaims {
 
   // The words that need not be solved, for they were heard lately. As in ModeSWants.
   [[nodiscard]] raw::Words known(WallTime now) const;
+  // Whether `frame` is news to `known` only because its callsign has not been heard lately.
+  [[nodiscard]] bool only_renews(const Frame& frame, WallTime now, raw::Words known) const;
   // Whether its emergency cannot be named until its version of ADS-B has been heard.
   [[nodiscard]] bool wants_version(WallTime now) const;
   // From when it is worth noting that the squawk stands.

@@ -112,6 +112,18 @@ void ModeSHeights::hear(const Frame& frame, WallTime time) {
   withdrawn_ = blank_at_ > claimed_.last_altitude() && time - claimed_.last_altitude() > kFresh;
 }
 
+bool ModeSHeights::would_change(const Frame& frame) const {
+  return raw::altitude_mask(frame) != 0 || blank_at_ > claimed_.last_altitude();
+}
+
+bool ModeSHeights::expects(const Frame& frame, WallTime time) const {
+  const std::optional<PressureAltitude> altitude = mode_s_altitude(frame);
+  const std::optional<Height> expected = claimed_.altitude(time);
+  return altitude && expected && standing_ == kFullStanding && !disbelieves() &&
+         sources_[adsb_type_code(frame) ? 1 : 0].agrees && !is_unsettled() &&
+         std::abs(altitude->ft * kMetresPerFoot - expected->value_m) < kUsualMissM;
+}
+
 void ModeSHeights::hear_altitude(const Frame& frame, WallTime time) {
   const std::optional<int> type = adsb_type_code(frame);
   if (type) {

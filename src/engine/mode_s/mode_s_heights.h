@@ -22,6 +22,10 @@ namespace wam::engine {
 class ModeSHeights {
  public:
   void hear(const Frame& frame, WallTime time);
+  // Whether `frame` has just the altitude that is expected, and nothing is in question.
+  [[nodiscard]] bool expects(const Frame& frame, WallTime time) const;
+  // Whether hearing `frame` could change what is believed.
+  [[nodiscard]] bool would_change(const Frame& frame) const;
   void touch_down(WallTime time);
   void moved_on(WallTime time);  // It has left the spot where it was.
   // `regional_offset` is height less pressure altitude, as known for this place and level.

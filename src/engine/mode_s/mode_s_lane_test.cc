@@ -47,6 +47,44 @@ TEST(ModeSLane, ASlotWithASingleReplyStillGetsItsReport) {
   }
 }
 
+// Its fixes are sharp enough for a report, but mostly by errors of the clocks.
+TEST(ModeSLane, ANewAircraftWaitsOnlyForClocksThatAreStillBeingLearned) {
+  const auto first_report = [](std::uint8_t measured_count) {
+    Sky sky;
+    set_clocks(sky, [=](std::vector<StationClock>& clocks) {
+      for (StationClock& clock : clocks) {
+        clock.steady_ns2 = 260 * 260;
+        clock.measured_count = measured_count;
+      }
+    });
+    sky.fly({}, 0s, 10s);
+    return sky.run(10s).mode_s.reports.at(0).time - kStart;
+  };
+  EXPECT_LT(first_report(StationClock::kRemembered), 2s);
+  EXPECT_GT(first_report(3), 5s);
+}
+
+TEST(ModeSLane, AnAltitudeThatIsExpectedNeedsNoFixAndAnyOtherDoes) {
+  // Between 10 and 16 s, two stations alone hear its altitudes.
+  const auto last_report = [](double sent_m) {
+    Sky sky;
+    const Flight flight;
+    sky.fly(flight, 0s, 10s);
+    for (WallTime time = kStart + 10s; time < kStart + 16s; time = time + 300ms) {
+      sky.send(all_call(flight.address), flight.at(time), time);
+      sky.send(altitude_reply(flight.address, sent_m), flight.at(time), time + 150ms);
+      sky.receptions.resize(sky.receptions.size() - 6);
+    }
+    return sky.run(16s).mode_s.reports.back();
+  };
+  const Report expected = last_report(3000);
+  EXPECT_NEAR(expected.pressure_alt_ft.value(), 3000 / kMetresPerFoot, 25);
+  EXPECT_FALSE(expected.altitude_stale);
+  const Report other = last_report(3100);
+  EXPECT_NEAR(other.pressure_alt_ft.value(), 3000 / kMetresPerFoot, 25);
+  EXPECT_TRUE(other.altitude_stale);
+}
+
 TEST(ModeSLane, LearnsHowFarHeightIsFromPressureAltitude) {
   Sky sky;
   const Flight flight{.height_less_altitude_m = 450};

@@ -98,6 +98,15 @@ void ModeSSender::renew_squawk(const Frame& frame, WallTime heard) {
   }
 }
 
+bool ModeSSender::take_if_expected(const Frame& frame, WallTime heard) {
+  if (heard >= wants_.any_from || aircraft_.size() != 1 ||
+      !aircraft_.front().track.take_if_expected(frame, heard, wants_.known)) {
+    return false;
+  }
+  plan(planned_for_);
+  return true;
+}
+
 std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGroup& group,
                                            LaneOutput& output) {
   Witnesses witnesses(context);
@@ -123,10 +132,7 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
     if (auto* fix = std::get_if<Fix>(&result)) {
       const WallTime sent = witnesses.sent(*fix);
       fix->height_is_own = !aircraft.track.heights().believed(sent).altitude(sent);
-      fix->risk = aircraft.track.vouch_for(sent, *fix);
-      if (!fix->risk) {
-        witnesses.weigh(kind_of(group.frame()), *fix);
-      }
+      aircraft.track.weigh(witnesses, kind_of(group.frame()), sent, *fix);
       const SolvedReply reply{group.frame(), witnesses, *fix, sent,
                               try_claim(aircraft.track, witnesses, *fix)};
       if (nearest(reply, owner) == &aircraft) {
@@ -413,13 +419,14 @@ void ModeSSender::explain_absence(WallTime heard, Refusal reason, ModeSOutput& o
 
 void ModeSSender::plan(Shedding shedding) {
   planned_for_ = shedding;
-  if (aircraft_.size() == 1) {
-    wants_ = aircraft_.front().track.wants(shedding);
-    return;
-  }
-  wants_ = {};  // Where there are several aircraft, only solving tells whose a reply is.
-  for (const Aircraft& aircraft : aircraft_) {
-    wants_.due_from = std::min(wants_.due_from, aircraft.track.wants(shedding).due_from);
+  // Where there are several aircraft, only solving tells whose a reply is.
+  wants_ = aircraft_.size() == 1 ? aircraft_.front().track.wants(shedding) : ModeSWants{};
+  due_from_ = ModeSWants::kNever;
+  for (const auto& [track, born, evidence, partings] : aircraft_) {
+    // If a fix has not sufficed for the report, the next had better wait for all its stations.
+    if (const WallTime due = track.next_due(); track.confirmed() && track.last_fix() < due) {
+      due_from_ = std::min(due_from_, due);
+    }
   }
 }
 

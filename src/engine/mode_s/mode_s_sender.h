@@ -24,6 +24,8 @@ class ModeSSender {
   explicit ModeSSender(Address address) : address_(address) {}
 
   [[nodiscard]] const ModeSWants& wants() const { return wants_; }
+  // Whether a report hangs on a reply that was heard then.
+  [[nodiscard]] bool is_due(WallTime heard) const { return heard >= due_from_; }
 
   // Whether its fixes have for some time been too poor for the report that is due.
   [[nodiscard]] bool falls_short() const;
@@ -37,6 +39,8 @@ class ModeSSender {
   void give_up(const Context& context, const ModeSGroup& group, LaneOutput& output);
   // A reply that was passed over carried the known squawk.
   void renew_squawk(const Frame& frame, WallTime heard);
+  // For a reply that is wanted. True if that was only for what it says, and it then needs no fix.
+  [[nodiscard]] bool take_if_expected(const Frame& frame, WallTime heard);
   // A station heard a reply whose address parity guards, and its clock is not calibrated.
   void note_uncalibrated(WallTime now) { uncalibrated_ = now; }
 
@@ -124,7 +128,8 @@ class ModeSSender {
   std::uint8_t unsolved_ = 0;
   Shedding planned_for_ = Shedding::kNothing;
   std::vector<Aircraft> aircraft_;
-  ModeSWants wants_;    // Follows from the tracks.
+  WallTime due_from_ = ModeSWants::kNever;  // These two follow from the tracks.
+  ModeSWants wants_;
   WallTime explained_;  // When it was last said why an address that is heard has no track.
   WallTime last_unsolved_;
   std::optional<WallTime> uncalibrated_;       // When it was last heard so, if that was lately.

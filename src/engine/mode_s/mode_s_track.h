@@ -59,10 +59,8 @@ class ModeSTrack {
     return heights_.doubted(time, regional_offset_);
   }
 
-  // The risk of a fix that the track bears out, and that will give no report.
-  [[nodiscard]] std::optional<Risk> vouch_for(WallTime sent, const Fix& fix) const {
-    return cadence_.due(sent, airspace_) ? std::nullopt : clearance_.risk_of(filter_, sent, fix);
-  }
+  // Sets the risk of a fix that was solved from this track's prediction.
+  void weigh(const Witnesses& witnesses, SignalKind kind, WallTime sent, Fix& fix) const;
 
   // The distance from the prediction to the fix, as a share of what the aircraft could have flown.
   [[nodiscard]] double miss(const SolvedReply& reply) const;
@@ -109,6 +107,9 @@ class ModeSTrack {
 
   // `frame` was not solved, and says nothing new.
   void renew(const Frame& frame, WallTime heard) { claims_.hear(frame, heard); }
+  // Takes a frame that says only what the track expects: its altitude, its position in ADS-B, or
+  // its callsign. `known` is as wants() gave it.
+  [[nodiscard]] bool take_if_expected(const Frame& frame, WallTime heard, const raw::Words& known);
   // Some may have been another aircraft's.
   void forget_claims() { claims_.forget(); }
   // `frame` was wanted, and could not be solved.
@@ -165,7 +166,7 @@ class ModeSTrack {
   [[nodiscard]] std::optional<Height> timed_level(WallTime time) const;
   [[nodiscard]] double distance_m(const ModeSTrack& other) const;
   [[nodiscard]] bool has_leapt(const SolvedReply& reply) const;
-  [[nodiscard]] WallTime wanted_from(WallTime due, Shedding shedding) const;
+  [[nodiscard]] Duration averaging_time() const;
   [[nodiscard]] bool may_be_another(const SolvedReply& reply) const;
   void take_in(const Context& context, const SolvedReply& reply);
 

@@ -3,6 +3,7 @@
 // encode.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -156,34 +157,41 @@ struct Words {
 }  // namespace raw
 
 struct ModeSWants {
+  static constexpr WallTime kNever{kLatestTimeNs};
+
   WallTime any_from;
-  WallTime altitude_from;            // Radars may ask for an altitude only seldom.
-  WallTime due_from{kLatestTimeNs};  // A report hangs on a reply from then on.
-  WallTime squawk_from;              // From then on it is worth noting that the squawk stands.
-  raw::Words known;                  // Anything else is news, and is wanted at any time.
+  WallTime altitude_from;  // Radars may ask for an altitude only seldom.
+  WallTime position_from;  // In ADS-B.
+  WallTime squawk_from;    // From then on it is worth noting that the squawk stands.
+  raw::Words known;        // Anything else is news, and is wanted at any time.
+
+  // A reply with these bits is to be solved if it was heard then or later.
+  [[nodiscard]] WallTime solve_from(const Frame& frame) const {
+    const WallTime by_time =
+        std::min({any_from, raw::altitude_mask(frame) != 0 ? altitude_from : kNever,
+                  raw::mask(frame, raw::kSquitterStatus) != 0 ? position_from : kNever});
+    return known.news(frame) != 0 ? WallTime{} : by_time;
+  }
+  // The same for renewing the squawk, if it is not solved.
+  [[nodiscard]] WallTime note_from(const Frame& frame) const {
+    return raw::squawk_mask(frame) != 0 ? squawk_from : kNever;
+  }
 
   [[nodiscard]] bool to_solve(const Frame& frame, WallTime heard) const {
-    return reasons_to_solve(frame, heard) != 0;
+    return heard >= any_from || heard >= solve_from(frame);
   }
-  // Whether a reply that is not to be solved renews the squawk.
   [[nodiscard]] bool to_note(const Frame& frame, WallTime heard) const {
-    return reasons_to_note(frame, heard) != 0;
+    return heard >= note_from(frame);
   }
+  // Without a branch.
   [[nodiscard]] bool of_use(const Frame& frame, WallTime heard) const {
-    return (reasons_to_solve(frame, heard) | reasons_to_note(frame, heard)) != 0;
-  }
-
- private:
-  // Each of these is 0 for none.
-  static std::uint64_t reached(WallTime from, WallTime heard) {
-    return static_cast<std::uint64_t>(heard.ns >= from.ns);
-  }
-  [[nodiscard]] std::uint64_t reasons_to_solve(const Frame& frame, WallTime heard) const {
-    return reached(any_from, heard) | (raw::altitude_mask(frame) & reached(altitude_from, heard)) |
-           known.news(frame);
-  }
-  [[nodiscard]] std::uint64_t reasons_to_note(const Frame& frame, WallTime heard) const {
-    return raw::squawk_mask(frame) & reached(squawk_from, heard);
+    const auto since = [=](WallTime from, unsigned contents) {
+      return contents * static_cast<unsigned>(heard.ns >= from.ns);
+    };
+    const unsigned by_time = since(altitude_from, raw::kReplyAltitude | raw::kSquitterAltitude) |
+                             since(position_from, raw::kSquitterStatus) |
+                             since(squawk_from, raw::kReplySquawk | raw::kSquitterSquawk);
+    return (since(any_from, 1) | raw::mask(frame, by_time) | known.news(frame)) != 0;
   }
 };
 

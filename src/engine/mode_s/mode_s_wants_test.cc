@@ -3,8 +3,12 @@
 #include <gtest/gtest.h>
 #include <random>
 
+#include "radio/adsb.h"
+
 namespace wam::engine {
 namespace {
+
+constexpr WallTime kNever = ModeSWants::kNever;
 
 Frame random_frame(std::mt19937& random) {
   constexpr std::array kFormats{0, 4, 5, 11, 16, 17, 18, 20, 21};
@@ -18,7 +22,6 @@ Frame random_frame(std::mt19937& random) {
 }
 
 TEST(ModeSWants, PassesOverNothingThatDecodingWouldFind) {
-  constexpr WallTime kNever{kLatestTimeNs};
   constexpr WallTime kNow{1};
   std::mt19937 random(1);
   for (int i = 0; i < 100'000; ++i) {
@@ -34,6 +37,10 @@ TEST(ModeSWants, PassesOverNothingThatDecodingWouldFind) {
     wants.squawk_from = wants.altitude_from = kNow;
     ASSERT_TRUE(wants.to_note(frame, kNow) || !mode_s_squawk(frame));
     ASSERT_EQ(wants.to_solve(frame, kNow), has_altitude_field(frame));
+
+    wants.position_from = kNow;
+    ASSERT_TRUE(wants.to_solve(frame, kNow) ||
+                !(adsb_position(frame) || is_surface_position(frame)));
   }
 }
 
@@ -59,7 +66,6 @@ TEST(ModeSWants, AnyBitThatChangesWhatAFrameSaysIsNews) {
 }
 
 TEST(ModeSWants, EachBitOfASquawkIsNews) {
-  constexpr WallTime kNever{kLatestTimeNs};
   const Frame known{7, {5 << 3}};
   ModeSWants wants{kNever, kNever, kNever, kNever};
   wants.known.note(known);

@@ -5,6 +5,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 #include <cmath>
+#include <functional>
 #include <optional>
 #include <tuple>
 #include <utility>
@@ -63,12 +64,13 @@ double Witnesses::sigma_m() const {
 }
 
 std::size_t Witnesses::keep_one_island() {
+  if (std::ranges::adjacent_find(arrivals_, std::not_equal_to{}, &Arrival::island) ==
+      arrivals_.end()) {
+    return 0;
+  }
   boost::container::small_flat_map<IslandId, std::size_t, 4> sizes;
   for (const Arrival& arrival : arrivals_) {
     ++sizes[arrival.island()];
-  }
-  if (sizes.size() <= 1) {
-    return 0;
   }
   const bool several_may_serve = std::ranges::count_if(sizes, [](const auto& island) {
                                    return island.second > kFewestArrivals;
@@ -108,6 +110,12 @@ bool Witnesses::are_mostly_untested() const {
                                      return context_.clocks().is_untested(arrival.station());
                                    }) >
          std::ssize(arrivals_);
+}
+
+bool Witnesses::are_settled() const {
+  return std::ranges::all_of(arrivals_, [&](const Arrival& arrival) {
+    return context_.clocks().is_settled(arrival.station());
+  });
 }
 
 WallTime Witnesses::sent(const Fix& fix) const {

@@ -36,6 +36,8 @@ class Witnesses {
 
   // Whether aircraft have yet to bear out the surveys of most of them.
   [[nodiscard]] bool are_mostly_untested() const;
+  // Whether they have of all, and beacons have long timed them.
+  [[nodiscard]] bool are_settled() const;
 
   // `fix` must have been solved from timings().
   [[nodiscard]] WallTime sent(const Fix& fix) const;
