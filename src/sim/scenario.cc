@@ -82,6 +82,8 @@ std::vector<Setting> settings_of(Scenario& s) {
       {"interference.spoof_until_s", &s.interference.spoof_until_s, 0, 1e6},
       {"interference.step_ns", &s.interference.step_ns, -1e9, 1e9},
       {"interference.drag_ns_per_s", &s.interference.drag_ns_per_s, -1e5, 1e5},
+      {"interference.release_within_s", &s.interference.release_within_s, 0, 1e6},
+      {"interference.slew_ns_per_s", &s.interference.slew_ns_per_s, 0, 1e9},
       {"interference.adsb_step_m", &s.interference.adsb_step_m, 0, 100'000},
       {"interference.adsb_drag_m_per_s", &s.interference.adsb_drag_m_per_s, 0, 300},
       {"truth.list_stations", &s.list_stations},

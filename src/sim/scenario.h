@@ -136,7 +136,9 @@ struct Interference {
   double spoof_until_s = 0;
   double step_ns = 0;  // Spoofed clocks jump by this, and then run on at that.
   double drag_ns_per_s = 0;
-  double adsb_step_m = 0;  // The same for spoofed positions.
+  double release_within_s = 0;  // After the end, each keeps the false time for up to this long.
+  double slew_ns_per_s = 0;     // It then returns at this rate, or with none in one step.
+  double adsb_step_m = 0;       // The same for spoofed positions.
   double adsb_drag_m_per_s = 0;
 
   [[nodiscard]] bool spoofs(double time_s) const {

@@ -48,7 +48,11 @@ SatelliteTime::SatelliteTime(const Interference& interference, bool poor_holdove
       random_(random),
       holdover_ns_per_s_(poor_holdover ? kPoorHoldoverNsPerS : kGoodHoldoverNsPerS),
       locked_ns_(random_.normal(kLockedNs)),
-      drift_ns_per_s_(random_.normal(holdover_ns_per_s_)) {}
+      drift_ns_per_s_(random_.normal(holdover_ns_per_s_)),
+      released_s_(interference.spoof_until_s +
+                  (interference.release_within_s > 0
+                       ? random_.uniform(0, interference.release_within_s)
+                       : 0)) {}
 
 void SatelliteTime::advance(double now_s) {
   const double step_s = now_s - std::exchange(now_s_, now_s);
@@ -58,11 +62,21 @@ void SatelliteTime::advance(double now_s) {
 }
 
 double SatelliteTime::error_ns(double at_s) const {
-  if (interference_.spoofs(at_s)) {
-    return locked_ns_ + interference_.step_ns +
-           interference_.drag_ns_per_s * (at_s - interference_.spoof_from_s);
+  const Interference& attack = interference_;
+  if (at_s < attack.spoof_from_s || attack.spoof_until_s <= attack.spoof_from_s) {
+    return locked_ns_ + strayed_ns_;
   }
-  return locked_ns_ + strayed_ns_;
+  const double dragged_ns =
+      attack.drag_ns_per_s * (std::min(at_s, attack.spoof_until_s) - attack.spoof_from_s);
+  if (at_s < released_s_) {
+    return locked_ns_ + attack.step_ns + dragged_ns;
+  }
+  const double pull_ns = attack.step_ns + dragged_ns;
+  const double left_ns =
+      attack.slew_ns_per_s > 0
+          ? std::max(std::abs(pull_ns) - attack.slew_ns_per_s * (at_s - released_s_), 0.0)
+          : 0;
+  return locked_ns_ + strayed_ns_ + std::copysign(left_ns, pull_ns);
 }
 
 Clock::Clock(ClockKind kind, Random random, WallTime start, double wander_factor)

@@ -29,6 +29,7 @@ class SatelliteTime {
   double locked_ns_;
   double strayed_ns_ = 0;  // Since lock was lost.
   double drift_ns_per_s_;
+  double released_s_;  // From the spoofer's time.
 };
 
 class Clock {
