@@ -166,7 +166,7 @@ void Judge::step(const Context& context, std::span<const LaneOutput> lanes,
       verdict_ = verdict_on_silence(last);
     }
   }
-  has_shed_ |= tick.shedding >= Shedding::kSurplus;
+  has_shed_ |= has_heard_ && tick.shedding >= Shedding::kSurplus;  // A ramp sheds its first ticks.
   has_heard_ |= publication.first_seq > 1;  // This outlives a reset or an upgrade of the engine.
   adsb_.add(publication, context.network().revision);
   interference_.add(publication, adsb_);
