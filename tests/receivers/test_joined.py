@@ -87,7 +87,7 @@ class Joined(OnCluster):
         kept = [line for line in recorded if line["centre"] == 2 and line["target"] in names]
         self.assertEqual(due - eras(kept, "centre_target"), set())
         self.assertGreater(len(names), 5)
-        self.assertGreater(len(due), 1.5 * len(names))
+        self.assertGreater(len(due), 1.8 * len(names))
 
         states = [(received_ns, record["019_550_NOGO"][0])
                   for received_ns, record in asterix_capture.records(pcap)
