@@ -20,6 +20,42 @@ TEST(TimeSources, AircraftOverruleGnssThatIsJammedAndThenSpoofed) {
       sources_of(reports, flight.start + 20s, flight.start + 30s).contains(TimeSource::kAircraft));
 }
 
+// Among 100 stations with no beacon and two crowds, 14 are pulled by 3.4 µs and let go.
+double worst_5_s_of_a_return(std::uint64_t seed, double release_within_s) {
+  const Flight flight(all_gnss() | Settings{{"network.area_km2", 180'000},
+                                            {"network.stations", 100},
+                                            {"network.airports", 5},
+                                            {"network.hubs", 2},
+                                            {"traffic.aircraft", 400},
+                                            {"corridor.count", 2},
+                                            {"corridor.aircraft", 160},
+                                            {"corridor.mode_ac_share", 0.25},
+                                            {"special_traffic.impostors", 0},
+                                            {"faults_per_minute.link_stall", 45},
+                                            {"faults_per_minute.backhaul_stall", 1.8},
+                                            {"faults_per_minute.dropout", 1.8},
+                                            {"faults_per_minute.clock_step", 0},
+                                            {"faults_per_minute.reboot", 0},
+                                            {"interference.station_share", 0.14},
+                                            {"interference.spoof_from_s", 14},
+                                            {"interference.spoof_until_s", 34},
+                                            {"interference.drag_ns_per_s", 170},
+                                            {"interference.adsb_drag_m_per_s", 50},
+                                            {"interference.release_within_s", release_within_s}},
+                      seed, 42);
+  const sim::Tally tally = flight.score(run(flight.ticks()));
+  expect_delivered(tally, 0.99);
+  return tally.five_stations.worst_5_s().value();
+}
+
+TEST(TimeSources, ClocksThatStepBackTogetherCostACrowdLittle) {
+  EXPECT_GT(worst_5_s_of_a_return(25, 0), 0.98);
+}
+
+TEST(TimeSources, ClocksThatStepBackOneByOneCostACrowdLittle) {
+  EXPECT_GT(worst_5_s_of_a_return(4, 5), 0.97);
+}
+
 // That share of the network is jammed, and then spoofed.
 Flight spoofed_flight(double share, std::uint64_t seed) {
   return {attacked() | Settings{{"beacons.share", 1},

@@ -17,6 +17,7 @@
 #include "engine/calibration/fit/fit_job.h"
 #include "engine/calibration/records.h"
 #include "engine/calibration/reply_sampler.h"
+#include "engine/calibration/sources/clock_errors.h"
 
 namespace wam::engine {
 
@@ -28,6 +29,9 @@ class NetworkFit {
   // `samples` are from ReplySampler.
   void hear(std::span<const ReplySample> samples, Records& records, const Sites& sites,
             WallTime now);
+
+  // Forgets the replies from around the time when clocks were found to have stepped.
+  void forget_steps(const ClockErrors::Upheavals& upheavals, WallTime now);
 
   // Returns whether any correction in `records` has changed.
   [[nodiscard]] bool put_in_force(Records& records, const Sites& surveyed, WallTime now,

@@ -196,17 +196,26 @@ bool ClockRegion::may_have_stepped(std::size_t member) const {
          (stepped_at_ - upheaval_at_ < kStepLingersFor && !members()[member].piece);
 }
 
-// A step and a drag look alike at first, and neither shows which clocks it has taken.
+// A step and a drag look alike at first, and neither shows which clocks it has taken. But those
+// that are known to be astray are bound to come back. If others have moved too, a crowd of aircraft
+// shows that in a moment, and then blames none of the first.
 void ClockRegion::measure_all_anew() {
+  const WallTime since = std::max(upheaval_at_, stepped_at_ - kJoltCountsFor);
+  const bool only_the_strays =
+      is_crowded() && std::ranges::any_of(members(), [&](const ClockMember& each) {
+        return each.is_astray && std::max(each.jolted_at, each.upset_at) > since;
+      });
   upheaval_at_ = stepped_at_;
   for (auto& [address, seen] : aircraft_) {
     seen.counted_at = {};
     seen.misfits = 0;
   }
   for (std::size_t each = 0; each < members().size(); ++each) {
-    belief_.members[each].is_held = false;
-    belief_.loosen(each, kAnyAttack);
-    belief_.members[each].is_acquitted = false;
+    ClockMember& member = belief_.members[each];
+    if (std::exchange(member.is_held, false) || member.is_astray || !only_the_strays) {
+      belief_.loosen(each, kAnyAttack);
+      member.is_acquitted = false;
+    }
   }
   belief_.faults.reopen();
   // The weather has taken up some of what was wrong, and would hand it back to the clocks.

@@ -53,6 +53,7 @@ struct ClockMember {
   bool is_held = false;          // Its rate is taken from GNSS, and not left to the replies.
   bool is_acquitted = false;     // Many aircraft have timed it at once since it was last upset.
   bool is_anchored = false;      // As in beacon_evidence.h, at the last step.
+  bool is_astray = false;        // Its GNSS, likewise.
   float noise_ns2 = kFirstNoiseNs2;
   float noise_count = 10;  // How many measurements that is worth.
   StampStep step;
@@ -111,13 +112,13 @@ struct ClockMember {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.id, self.position, self.site, self.map, self.is_held, self.is_acquitted,
-                    self.is_anchored, self.noise_ns2, self.noise_count, self.step, self.piece,
-                    self.offset_ns2, self.rate_ns2_per_s2, self.sampled_at, self.sought_at,
-                    self.suspected_at, self.borne_out_at, self.upset_at, self.upset_since,
-                    self.strayed_at, self.distrusted_until, self.measured, self.aircraft,
-                    self.taught_by, self.lean, self.scatter, self.strikes, self.struck_by,
-                    self.misfits, self.jolts, self.jolted_at, self.jolted_by, self.drifted_at);
+    return std::tie(
+        self.id, self.position, self.site, self.map, self.is_held, self.is_acquitted,
+        self.is_anchored, self.is_astray, self.noise_ns2, self.noise_count, self.step, self.piece,
+        self.offset_ns2, self.rate_ns2_per_s2, self.sampled_at, self.sought_at, self.suspected_at,
+        self.borne_out_at, self.upset_at, self.upset_since, self.strayed_at, self.distrusted_until,
+        self.measured, self.aircraft, self.taught_by, self.lean, self.scatter, self.strikes,
+        self.struck_by, self.misfits, self.jolts, self.jolted_at, self.jolted_by, self.drifted_at);
   }
 };
 
