@@ -46,7 +46,8 @@ void AltitudeBounds::allow_for_wingman(bool is_clean) {
 }
 
 void AltitudeBounds::hear(const CodeReading& reading, WallTime time, double ft_per_s) {
-  // The code filter and the timing tell levels apart that are farther.
+  // The code filter and the timing tell levels apart that are farther, unless the readings have led
+  // away from them step by step: with a pulse that garbling adds, a descent reads as a climb.
   constexpr std::int32_t kReachFt = 5 * gillham::kStepFt;
 
   const std::int32_t read_ft = gillham_altitude_ft(reading.code).value_or(0);
@@ -57,9 +58,12 @@ void AltitudeBounds::hear(const CodeReading& reading, WallTime time, double ft_p
   const int receptions =
       (reading.code == code_ ? receptions_ : 0) + (reading.legible() ? reading.intact : 0);
   receptions_ = static_cast<std::uint8_t>(std::min(receptions, kTellingReceptions));
-  const bool leaps = std::abs(read_ft - last_read_ft().value_or(read_ft)) > kReachFt + moved_ft;
+  const std::optional<std::int32_t> last_ft = last_read_ft();
+  const bool leaps = !last_ft || std::abs(read_ft - *last_ft) > kReachFt + moved_ft;
   support_ = static_cast<std::uint8_t>(
       std::min((leaps ? 0 : support_) + reading.intact, kTellingReceptions));
+  const std::int32_t from_ft = std::min(read_ft, leaps ? read_ft : lowest_ft_) - kReachFt;
+  const std::int32_t to_ft = std::max(read_ft, leaps ? read_ft : highest_ft_) + kReachFt;
   since_ = leaps ? WallTime{} : since_;
   note_climb(read_ft, time);
   time_ = time;
@@ -79,10 +83,10 @@ void AltitudeBounds::hear(const CodeReading& reading, WallTime time, double ft_p
                ? reading.overlap_chance(sent, Mode::kC) > 0
                : holds(code_ | reading.all_but_one, sent) || (sent == last && !reading.legible());
   };
-  for (std::int32_t feet = read_ft - kReachFt; feet <= read_ft + kReachFt;
-       feet += gillham::kStepFt) {
+  for (std::int32_t feet = from_ft; feet <= to_ft; feet += gillham::kStepFt) {
     if (const std::optional<Code> sent = gillham_code(feet);
-        sent && may_have_sent(*sent) && (is_in_reach(feet) || !is_in_reach(read_ft))) {
+        sent && may_have_sent(*sent) &&
+        (is_in_reach(feet) || (!is_in_reach(read_ft) && std::abs(feet - read_ft) <= kReachFt))) {
       lowest_ft_ = std::min(lowest_ft_, feet);
       highest_ft_ = std::max(highest_ft_, feet);
     }

@@ -63,6 +63,21 @@ TEST(AltitudeBounds, AStepThatOnlyGainsAPulseIsInDoubtWhileMostReceptionsAreGarb
   }
 }
 
+// From 5,300 ft down, each level reads as its mirror image above while one pulse is added.
+TEST(AltitudeBounds, ADescentThatReadsAsAClimbIsNeverStated) {
+  AltitudeBounds bounds;
+  bounds.hear(read_by(6, 5300), kStart, kUsualFtPerS);
+  for (int step = 1; step <= 5; ++step) {
+    const auto read = static_cast<Code>(gillham_code(5300 - 100 * step).value() | 00400);
+    const std::int32_t read_ft = gillham_altitude_ft(read).value();
+    ASSERT_EQ(read_ft, 5200 + 100 * step);
+    const WallTime time = kStart + step * 4s;
+    bounds.hear({.code = read, .variants = 6}, time, kUsualFtPerS);
+    EXPECT_NEAR(bounds.safe_ft(read_ft, time, kUsualFtPerS).value_or(5300 - 100 * step),
+                5300 - 100 * step, 200);
+  }
+}
+
 // From level flight, a pull of 2 g gains 150 ft in 3.06 s.
 TEST(AltitudeBounds, ALevelIsCarriedUntilAnUnseenPullCouldHaveLeftIt) {
   AltitudeBounds bounds;

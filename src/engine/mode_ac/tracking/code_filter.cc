@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstdlib>
 
+#include "engine/mode_ac/tracking/corroboration.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -95,6 +96,16 @@ CodeFilter::Heard carried_on(const CodeFilter::Heard& last, CodeFilter::Heard he
 
 bool is_garbled_from(Code heard, const std::optional<CodeFilter::Heard>& own) {
   return own && own->code != heard && own->code != 0 && holds(heard, own->code);
+}
+
+// That `altitude` was garbled all along, and `reading` is the true one. A search takes only
+// receptions that hold the code which it seeks, so one that was garbled once is found again.
+double sought_chance(const CodeFilter::Heard& altitude, const CodeReading& reading,
+                     bool is_squawk) {
+  constexpr double kChance = 1e-2;
+  return !is_squawk && reading.intact > kFewestArrivals && is_part_of(altitude.code, reading.code)
+             ? kChance
+             : 0;
 }
 
 // Whether it is no altitude, and would be with one more pulse: one that is near `altitude`, if that
@@ -214,6 +225,7 @@ double CodeFilter::as_mode_c(const Hypothesis& from, const CodeReading& reading,
     const double levelled_off = std::min(kMostLevellingOff, kLevelsOffPerS * seconds) *
                                 level_change_chance(*last_ft, *read_ft, 0);
     chance = level ? 1 : level_change_chance(expected_ft, *read_ft, seconds) + levelled_off;
+    chance = std::max(chance, sought_chance(*from.altitude, reading, is_squawk));
   }
   offer(is_squawk ? chance / 2 : chance, from.squawk, carried_on(*from.altitude, heard, reading));
   double garbled = 0;

@@ -40,6 +40,14 @@ TEST_F(CodeFilterTest, ACodeThatIsNoAltitudeIsTheSquawkAndTheOtherTheAltitude) {
   EXPECT_EQ(altitude(), at_ft(9500));
 }
 
+// 4,200 ft is 1,200 ft with two more pulses.
+TEST_F(CodeFilterTest, OneCleanReadingOfAPartOfTheAltitudeOverturnsIt) {
+  passes(10, {02451, at_ft(4200)});
+  ASSERT_EQ(altitude(), at_ft(4200));
+  passes(1, {at_ft(1200)});
+  EXPECT_EQ(filter.likeliest_altitude(), at_ft(1200));
+}
+
 TEST_F(CodeFilterTest, TwoSteadyCodesThatBothFitStayInDoubtUntilOneSteps) {
   timing_says(5500, 400);
   passes(20, {at_ft(5200), at_ft(6000)});

@@ -355,9 +355,12 @@ std::optional<Code> Corroboration::emergency(WallTime now, const OwnCodes& own) 
              : std::nullopt;
 }
 
-bool Corroboration::bears_out(Code squawk) const {
+// A search takes only the receptions that hold the code which it seeks, so the pulses that they
+// have in common soon add up to an old squawk again. Only a station's exact reading renews it.
+bool Corroboration::bears_out(Code squawk, WallTime since) const {
   const auto* const read = std::ranges::find(read_, squawk, &Read::code);
-  return read != read_.end() && (read->time > read->doubted_until || is_emergency(squawk)) &&
+  return read != read_.end() && read->time >= since &&
+         (read->time > read->doubted_until || is_emergency(squawk)) &&
          (read->stood_alone || (read->two_radars && !read->disputed));
 }
 

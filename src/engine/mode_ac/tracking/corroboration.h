@@ -52,8 +52,8 @@ class Corroboration {
   void take_parts(const Corroboration& other, WallTime now, const OwnCodes& own);
   void note_merged_level(Code altitude, WallTime now, const OwnCodes& own);  // That track's.
 
-  // Whether the track's own replies do.
-  [[nodiscard]] bool bears_out(Code squawk) const;
+  // Whether the track's own replies do, and a station has read just that code from `since` on.
+  [[nodiscard]] bool bears_out(Code squawk, WallTime since) const;
   // Whether it may be a neighbour's, or the sum of two.
   [[nodiscard]] bool has_rival(Code squawk, WallTime now) const;
   [[nodiscard]] bool has_rival_level(const OwnCodes& own, WallTime now) const;

@@ -16,24 +16,32 @@ TEST(CorroborationTest, OneRadarsPassesDoNotBearACodeOutButASecondRadarDoes) {
     codes.note({.code = kSquawk, .intact = 3}, time, false, {kSquawk});
     codes.note({.code = kSquawk, .intact = 3}, time + 8ms, false, {kSquawk});
   }
-  EXPECT_FALSE(codes.bears_out(kSquawk));
+  EXPECT_FALSE(codes.bears_out(kSquawk, kStart));
   codes.note({.code = kSquawk, .intact = 0}, time + 1s, false, {kSquawk});
-  EXPECT_FALSE(codes.bears_out(kSquawk));
+  EXPECT_FALSE(codes.bears_out(kSquawk, kStart));
   codes.note({.code = kSquawk, .intact = 1}, time + 2s, false, {kSquawk});
-  EXPECT_TRUE(codes.bears_out(kSquawk));
+  EXPECT_TRUE(codes.bears_out(kSquawk, kStart));
+}
+
+TEST(CorroborationTest, PulsesThatReceptionsOnlyHaveInCommonDoNotRenewASquawk) {
+  Corroboration codes;
+  codes.note({.code = 07600, .intact = 6}, kStart + 1s, true, {07600});
+  codes.note({.code = 07600, .intact = 0, .variants = 5}, kStart + 20s, false, {07600});
+  EXPECT_TRUE(codes.bears_out(07600, kStart));
+  EXPECT_FALSE(codes.bears_out(07600, kStart + 12s));
 }
 
 TEST(CorroborationTest, ACodeThatWasReadWithAPulseLessNeedsACleanReplyAndTime) {
   Corroboration codes;
   codes.note({.code = kSquawk, .intact = 2}, kStart, false, {kSquawk});
   codes.note({.code = kSquawk, .intact = 2}, kStart + 1s, false, {kSquawk});
-  ASSERT_TRUE(codes.bears_out(kSquawk));
+  ASSERT_TRUE(codes.bears_out(kSquawk, kStart));
   codes.note({.code = 03074, .intact = 1}, kStart + 2s, false, {kSquawk});
-  EXPECT_FALSE(codes.bears_out(kSquawk));
+  EXPECT_FALSE(codes.bears_out(kSquawk, kStart));
   codes.note({.code = kSquawk, .intact = 6}, kStart + 3s, true, {kSquawk});
-  EXPECT_FALSE(codes.bears_out(kSquawk));
+  EXPECT_FALSE(codes.bears_out(kSquawk, kStart));
   codes.note({.code = kSquawk, .intact = 2}, kStart + 23s, false, {kSquawk});
-  EXPECT_TRUE(codes.bears_out(kSquawk));
+  EXPECT_TRUE(codes.bears_out(kSquawk, kStart));
 }
 
 TEST(CorroborationTest, ACommonSquawkThatStrayReceptionsBringGivesWayToTheCodeThatMostRead) {
@@ -105,9 +113,9 @@ TEST(CorroborationTest, TheSquawkOutlastsAnyNumberOfOtherCodes) {
   codes.note({.code = kSquawk, .intact = 6}, kStart, true, {});
   for (Code other = 04001; other < 04024; ++other) {
     codes.note({.code = other, .intact = 1}, kStart + (other - 04000) * 1s, false, {kSquawk});
-    EXPECT_FALSE(codes.bears_out(other));
+    EXPECT_FALSE(codes.bears_out(other, kStart));
   }
-  EXPECT_TRUE(codes.bears_out(kSquawk));
+  EXPECT_TRUE(codes.bears_out(kSquawk, kStart));
 }
 
 TEST(CorroborationTest, AStepInAltitudeIsInDoubtOnlyBesideAWingman) {
@@ -191,7 +199,7 @@ TEST(CorroborationTest, APartOfTheSquawkCountsBeforeTheAltitudeIsKnownIfItCannot
     codes.note({.code = 03627, .intact = 8}, kStart, true, {03627});
     codes.note({.code = 03626, .intact = 5, .timing = timing}, kStart + 1s, true, {03627});
     codes.note({.code = 03627, .intact = 8}, kStart + 2s, true, {03627});
-    EXPECT_EQ(codes.bears_out(03627), timing == TimingSays::kNothing);
+    EXPECT_EQ(codes.bears_out(03627, kStart), timing == TimingSays::kNothing);
   }
 }
 

@@ -15,7 +15,7 @@ using maths::square;
 
 // journal/bugs/wrong-mode-ac-codes.md has the trade-off for these. A station's stated lasting error
 // is cautious, and much of it only moves the fix. Either share of that variance may be left.
-constexpr std::array kLastingShares{0.3, 0.03};
+constexpr std::array kLastingShares{0.03, 0.3};
 constexpr double kTellingOdds = 30;
 
 constexpr float kMostFixes = 30;
@@ -117,6 +117,9 @@ bool StandingMisfit::on_fix(const Group& group, NetworkTime epoch, const Fix& fi
     mean.residual_m += (static_cast<float>(late_m[row]) - mean.residual_m) / mean.fixes;
     late_m[row] = mean.residual_m;
     noise[row] = (1 - lasting[row]) / mean.fixes;
+    const auto lasting_m2 = static_cast<float>(lasting[row] / weights[row]);
+    mean.lasting_m2 += (lasting_m2 - mean.lasting_m2) / mean.fixes;
+    lasting[row] = std::max(lasting[row], mean.lasting_m2 * weights[row]);
     ++row;
   }
 
@@ -132,6 +135,8 @@ bool StandingMisfit::on_fix(const Group& group, NetworkTime epoch, const Fix& fi
     // A pair can do no better than fit exactly.
     if (fit * kTellingOdds < 1) {
       of_two += refit.peak() * fit * pair_ratio(refit, slopes, of_means, rest_m);
+    } else if (share == kLastingShares.front()) {
+      return false;  // Larger errors fit better still.
     }
   }
   return of_two > kTellingOdds * of_one;

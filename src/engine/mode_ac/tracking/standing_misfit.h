@@ -26,7 +26,8 @@ class StandingMisfit {
   struct Mean {
     StationId station = 0;
     float residual_m = 0;
-    float fixes = 0;  // That it spans.
+    float lasting_m2 = 0;  // Of those fixes. It falls while clocks are being learned.
+    float fixes = 0;       // That it spans.
   };
 
   Mean& mean_of(StationId station);

@@ -24,6 +24,18 @@ bool is_unexpected(const CodeReading& reading, const OwnCodes& own) {
 
 }  // namespace
 
+// Garbling only adds pulses, so stations that agree on fewer tell more than those that a search
+// took.
+void Track::on_repeat(const CodeReading& reading) {
+  const OwnCodes own = own_codes();
+  if (reading.intact > kFewestArrivals && !is_own(reading.code, own) &&
+      (is_part_of(own.squawk.value_or(0), reading.code) ||
+       is_part_of(own.altitude.value_or(0), reading.code))) {
+    codes_.update(reading, time());
+    corroboration_.note(reading, time(), true, own);
+  }
+}
+
 // Clutter gives parts of a code by chance, and mixes strangers' receptions into a fix.
 void Track::look_for_wingman(const Detection& detection, const Group& group,
                              const CodeReading& reading, const std::optional<Fix>& fix,

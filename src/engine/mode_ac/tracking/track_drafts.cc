@@ -111,8 +111,9 @@ bool Track::may_be_squawk(const Draft& draft) const {
   const bool has_squawk = draft.report.squawk && !draft.squawk_in_doubt;
   const bool is_part = clutter_.per_s < Clutter::kThickPerS &&
                        is_part_of(own.squawk.value_or(0), own.altitude.value_or(0));
-  return is_part ? !has_squawk || !codes_.shows_altitude()
-                 : !has_squawk && !codes_.shows_altitude();
+  // Under the sea, what the timing fits is the mirror image of an aircraft above the stations.
+  const bool is_shown = codes_.shows_altitude() && draft.solved_at_m > kLowestSeaM;
+  return is_part ? !has_squawk || !is_shown : !has_squawk && !is_shown;
 }
 
 // A code that reads as an altitude puts the track at that height. Unless it has stepped, or the
@@ -150,9 +151,10 @@ void Track::describe_codes(Draft& draft) const {
   }
   // Thick garbling fills every place of a reply, time after time.
   const bool filled = codes_.likeliest_squawk() == kCodeCount - 1 && clutter_.per_s > kFillingPerS;
-  if (const auto squawk = codes_.squawk(); squawk && !filled && squawk->probability > kStated &&
-                                           corroboration_.bears_out(squawk->heard.code) &&
-                                           time() - squawk->heard.time < kSquawkLasts) {
+  if (const auto squawk = codes_.squawk();
+      squawk && !filled && squawk->probability > kStated &&
+      corroboration_.bears_out(squawk->heard.code, time() - kSquawkLasts) &&
+      time() - squawk->heard.time < kSquawkLasts) {
     report.squawk = squawk->heard.code;
     report.squawk_stale = squawk->heard.time <= cadence_.last_report();
     draft.squawk_in_doubt = corroboration_.has_rival(squawk->heard.code, time());

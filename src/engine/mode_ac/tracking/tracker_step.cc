@@ -202,10 +202,13 @@ void ModeAcTracker::Step::commit(const Decision& decision) {
       pool_.claim(*place);
     }
   }
+  const std::uint32_t row = decision.sender.row;
   if (decision.repeated) {
+    if (decision.sender.kind == Contender::Kind::kTrack) {
+      table_.tracks()[row].on_repeat(reply.reading);
+    }
     return;
   }
-  const std::uint32_t row = decision.sender.row;
   if (reply.gain > kTellingGain) {
     tracker_.sweeps_.on_reply(decision.identity, decision.expected, decision.sigma_m,
                               decision.sent);
