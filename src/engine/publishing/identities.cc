@@ -46,6 +46,27 @@ Identities::Identities(const Ledger& ledger) {
   }
 }
 
+template <class Test>
+bool Identities::any_within_flight(const TrackState& state, Test test) {
+  const std::span<Known> rows = known_.rows();
+  for (const Known& known : rows.subspan(places_.size())) {
+    places_.emplace_back(known.last.ground_ecef_m, known.last.time);
+  }
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    if (is_within_flight(places_[row].first, places_[row].second, state) && test(rows[row])) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void Identities::place(Known& known, const TrackState& state) {
+  known.last = state;
+  if (const auto row = &known - known_.rows().data(); row < std::ssize(places_)) {
+    places_[row] = {state.ground_ecef_m, state.time};
+  }
+}
+
 std::optional<Refusal> Identities::identify(Draft& draft, TileId tile, const Context& context,
                                             std::uint32_t& next_id, const OnRenamed& on_renamed) {
   Report& report = draft.report;
@@ -89,7 +110,7 @@ std::optional<Refusal> Identities::identify(Draft& draft, TileId tile, const Con
       on_renamed(from, known->target);
     }
   }
-  known->last = state;
+  place(*known, state);
   known->last_from = track;
   known->owner = context.tiling().tile_at(state.ground());
   known->has_lookalike = draft.has_lookalike;
@@ -113,8 +134,7 @@ bool Identities::may_have_crossed(Known& own, const TrackState& state) {
   }
   const auto is_wingman = [&](const Known& other) {
     // One that ended before this began may be the same aircraft.
-    if (&other == &own || other.last.time < std::max(own.began, own.last.time - kWingmanLasts) ||
-        !is_within_flight(other.last, state)) {
+    if (&other == &own || other.last.time < std::max(own.began, own.last.time - kWingmanLasts)) {
       return false;
     }
     const double room_m = std::min(distance_m(other.last, own.last), distance_m(other.last, state));
@@ -122,7 +142,7 @@ bool Identities::may_have_crossed(Known& own, const TrackState& state) {
            !(codes_differ(other.last, own.last) && codes_differ(other.last, state));
   };
   // After a turn, the last report of a wingman no longer says where it is.
-  if (std::ranges::any_of(known_.rows(), is_wingman)) {
+  if (any_within_flight(state, is_wingman)) {
     own.accompanied = state.time;
   }
   return own.last.time - own.accompanied < kWingmanLasts;
@@ -138,15 +158,15 @@ void Identities::rename(Known& known, const Target& to) {
 // A tile keeps its own tracks apart, but one of them may have come upon an aircraft that the tile
 // across the border is reporting.
 bool Identities::fits_another_better(const Known& own, const TrackState& state, TileId tile,
-                                     const Context& context) const {
+                                     const Context& context) {
   constexpr double kAtBorderM = 6000;
   if (context.tiling().tiles_near(state.ground(), kAtBorderM).size() < 2) {
     return false;
   }
   const double to_beat = std::max(match_log_odds(own.last, state), kJoiningLogOdds);
-  return std::ranges::any_of(known_.rows(), [&](const Known& other) {
-    return &other != &own && other.last_from.first != tile && is_within_flight(other.last, state) &&
-           other.is_current(state.time) && match_log_odds(other.last, state) > to_beat;
+  return any_within_flight(state, [&](const Known& other) {
+    return &other != &own && other.last_from.first != tile && other.is_current(state.time) &&
+           match_log_odds(other.last, state) > to_beat;
   });
 }
 
@@ -164,15 +184,12 @@ std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState
   Best current;
   Best former;
   bool doubtful = false;
-  for (Known& known : known_.rows()) {
-    if (!is_within_flight(known.last, state)) {
-      continue;
-    }
+  any_within_flight(state, [&](Known& known) {
     if (known.is_followed_by(tile, state.time)) {
       // Unless it is another tile that reports it: the track that follows it may be a wingman's.
       doubtful |= known.last_from.first != tile && known.is_current(state.time) &&
                   match_log_odds(known.last, state) > kJoiningLogOdds;
-      continue;
+      return false;
     }
     Best& best = known.is_current(state.time) ? current : former;
     // Where two aircraft send the same codes, a new track may be of either. After a reset no track
@@ -185,7 +202,8 @@ std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState
       best = {&known, log_odds};
     }
     doubtful |= known.is_current(state.time) && may_overlap(known.last, state);
-  }
+    return false;
+  });
   if (current.known != nullptr) {
     return current.known;
   }
@@ -197,7 +215,9 @@ std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState
   }
   Known& known = former.known != nullptr ? *former.known
                                          : known_.find_or_add({TargetKind::kModeAc, next_id++});
-  known.last.ground_ecef_m = state.ground_ecef_m;  // It is this tile's from now.
+  TrackState moved = known.last;
+  moved.ground_ecef_m = state.ground_ecef_m;  // It is this tile's from now.
+  place(known, moved);
   return &known;
 }
 
@@ -242,6 +262,7 @@ void Identities::forget(TileId tile) {
 }
 
 void Identities::sweep(WallTime now) {
+  places_.clear();
   known_.erase_if([&](const Known& known) {
     const bool gone = std::chrono::abs(now - known.last.time) > Ledger::kLongestSilence;
     if (gone) {

@@ -73,7 +73,11 @@ class Identities {
   };
 
   [[nodiscard]] bool fits_another_better(const Known& own, const TrackState& state, TileId tile,
-                                         const Context& context) const;
+                                         const Context& context);
+  // Whether `test` holds for any that is_within_flight() of `state`. They are tried in order.
+  template <class Test>
+  bool any_within_flight(const TrackState& state, Test test);
+  void place(Known& known, const TrackState& state);
   [[nodiscard]] Known* fed_by(const TileTrack& track);
   [[nodiscard]] std::variant<Known*, Refusal> associate(const TrackState& state, TileId tile,
                                                         const Draft& draft, const Context& context,
@@ -85,6 +89,8 @@ class Identities {
 
   TargetTable<Known> known_;
   std::map<TileTrack, Target> targets_;
+  // Of each row's last report, packed for searching. Not saved, and empty if rows have moved.
+  std::vector<std::pair<Eigen::Vector3f, WallTime>> places_;
 };
 
 }  // namespace wam::engine

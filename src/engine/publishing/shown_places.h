@@ -1,14 +1,14 @@
 // Where each target was last shown, found by place. A plain value that serial.h can encode.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <map>
 #include <optional>
-#include <tuple>
+#include <vector>
 
+#include "base/serial.h"
 #include "engine/cadence.h"
 #include "engine/publishing/track_match.h"
-#include "engine/target_table.h"
 
 namespace wam::engine {
 
@@ -45,10 +45,8 @@ class ShownPlaces {
 
   void sweep(WallTime now);  // Call it about once a second.
 
-  template <class Self>
-  static auto fields(Self& self) {
-    return std::tie(self.bands_);
-  }
+  void write(serial::Writer& writer) const;
+  void read(serial::Reader& reader);
 
  private:
   struct Place {
@@ -62,11 +60,13 @@ class ShownPlaces {
     [[nodiscard]] TrackState state() const;
   };
 
+  // Tries those that may be within `reach_m`, plus the greatest drift.
   template <class Test>
-  [[nodiscard]] bool any_around(const Report& report, Test test) const;
+  [[nodiscard]] bool any_around(const Report& report, double reach_m, Test test) const;
   [[nodiscard]] bool has_alike(const Report& report, double within_m) const;
 
-  std::map<std::int32_t, TargetTable<Place>> bands_;  // By latitude.
+  // By latitude and longitude. Nothing depends on the order of the cells.
+  boost::unordered_flat_map<std::int32_t, std::vector<Place>> cells_;
 };
 
 }  // namespace wam::engine

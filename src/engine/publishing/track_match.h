@@ -26,11 +26,12 @@ struct TrackState {
 [[nodiscard]] TrackState state_of(const Report& report);
 
 // A quick test that all pairs pass for which either of the two below could say yes.
-[[nodiscard]] inline bool is_within_flight(const TrackState& a, const TrackState& b) {
+[[nodiscard]] inline bool is_within_flight(const Eigen::Vector3f& ground_ecef_m, WallTime time,
+                                           const TrackState& b) {
   constexpr double kFastestMPerS = 700;
   constexpr double kWorstErrorM = 2000;
-  const double farthest_m = kWorstErrorM + kFastestMPerS * std::abs(to_seconds(b.time - a.time));
-  return (a.ground_ecef_m - b.ground_ecef_m).squaredNorm() < farthest_m * farthest_m;
+  const double farthest_m = kWorstErrorM + kFastestMPerS * std::abs(to_seconds(b.time - time));
+  return (ground_ecef_m - b.ground_ecef_m).squaredNorm() < farthest_m * farthest_m;
 }
 
 // How far apart they are at one moment, if each flies on as it states.
