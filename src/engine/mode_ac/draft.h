@@ -13,7 +13,8 @@ struct Draft {
   bool altitude_in_doubt = false;
   bool needs_new_id = false;   // It may be on another aircraft's line, and must not take that id.
   bool has_lookalike = false;  // As in Lookalikes::may_be_confused().
-  std::optional<float> solved_at_m;  // The track's height, however vague.
+  std::optional<float> solved_at_m;       // The track's height, however vague.
+  std::optional<WallTime> evident_since;  // When its track began, if Track::is_evident().
 
   bool operator==(const Draft&) const = default;
 };

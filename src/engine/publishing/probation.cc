@@ -97,6 +97,9 @@ bool Probation::passes(const Draft& draft, History& history) const {
   }
   const bool steady =
       count_up(history.reports, kNeededWithOneCode) && (report.squawk || has_altitude);
+  if (draft.evident_since && !places_.has_lost_neighbour(report, *draft.evident_since)) {
+    return true;
+  }
   if (history.reports < kNeededReports) {
     return !places_.has_neighbour(report, draft.solved_at_m);
   }

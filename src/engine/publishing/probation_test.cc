@@ -23,6 +23,7 @@ class OnProbation : public testing::Test {
     std::optional<Velocity> velocity = Velocity{};
     std::uint32_t major_cm = 1200;
     std::optional<float> solved_at_m;
+    std::optional<WallTime> evident_since;
   };
 
   // What is published of `seen` in the next second.
@@ -39,7 +40,8 @@ class OnProbation : public testing::Test {
     }
     tile.drafts.push_back({.report = report_of(seen),
                            .squawk_in_doubt = seen.squawk_in_doubt,
-                           .solved_at_m = seen.solved_at_m});
+                           .solved_at_m = seen.solved_at_m,
+                           .evident_since = seen.evident_since});
     publisher = Publisher::load(publisher.save()).value();
     const std::vector<Report> reports = publisher.step(context, {&lane, 1}, tiles).reports;
     return reports.size() == 2 ? std::optional(reports.back()) : std::nullopt;
@@ -79,6 +81,15 @@ TEST_F(OnProbation, ANewIdBesideAnotherTargetWaitsForItsThirdReport) {
   EXPECT_FALSE(next({}));
   EXPECT_FALSE(next({}));
   EXPECT_TRUE(next({}));
+}
+
+TEST_F(OnProbation, UnlessItIsEvidentAndNoNeighbourHasFallenSilentSinceItBegan) {
+  const Seen codeless{.north_km = 0.3, .squawk = std::nullopt, .altitude_ft = std::nullopt};
+  Seen evident = codeless;
+  evident.evident_since = kNoon + 1h;
+  EXPECT_FALSE(next(evident));
+  evident.evident_since = kNoon;
+  EXPECT_TRUE(next(evident));
 }
 
 TEST_F(OnProbation, OneWithNoCodeIsNoPhantomFartherAsideThanItsHeightCouldPutIt) {

@@ -96,6 +96,7 @@ class Pool {
   [[nodiscard]] std::optional<NetworkTime> oldest_news(StationIndex station) const {
     return stations_[station].oldest_news;
   }
+  [[nodiscard]] bool has_news() const { return !with_news_.empty(); }
   void mark_read();
 
   // Start to fetch from memory what is known of a station, and once that is there, its newest

@@ -1,6 +1,7 @@
 #include "engine/mode_ac/initiation/beam_tracks.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "engine/estimation/track_filter.h"
 #include "engine/mode_ac/initiation/local_traffic.h"
@@ -12,14 +13,24 @@ namespace {
 // The shortest pass has about so many pulses, and each is then the middle of a stack or next to it.
 constexpr std::size_t kStacked = 5;
 constexpr std::size_t kStride = 3;
-// For the seeds of one stack, in Degarbler's units.
-constexpr std::int64_t kBudget = 1'000'000;
+// For one seed, in Degarbler's units.
+constexpr std::int64_t kBudget = 100'000;
+// In one tick. Only the first beams over a crowd that nothing is known of have more.
+constexpr std::size_t kMostTrials = 48;
+constexpr std::size_t kTrialsInJob = 8;
 
 struct Stack {
   const Sweep* sweep = nullptr;
   std::span<const Pulse> pulses;
-  std::vector<Discovery> found;
+  std::vector<BeamSeed> seeds;
   SearchCost cost;
+};
+
+struct Trial {
+  const BeamSeed* seed = nullptr;
+  std::span<const Pulse> pulses;
+  std::int64_t work = 0;
+  std::optional<Discovery> found;
 };
 
 // The track of an aircraft that answered `pulses`, if it wins some of their replies.
@@ -123,21 +134,43 @@ bool is_known(const BeamSeed& seed, WallTime time, const Scene& scene) {
 }
 
 void search(Stack& stack, const Scene& scene) {
-  std::int64_t budget = kBudget;
-  Degarbler degarbler(scene.pool, scene.context, budget);
-  for (const BeamSeed& seed : search_beam(stack.pulses, stack.sweep->stations,
-                                          mode_s_in_beam(stack.pulses[kStacked / 2], scene),
-                                          scene.pool, scene.context, stack.cost)) {
-    if (!scene.surroundings.covers(seed.position) ||
-        is_known(seed, scene.context.to_utc(stack.pulses[kStacked / 2].heard), scene)) {
-      continue;
-    }
-    if (std::optional<Discovery> one = track_from(seed, stack.pulses, degarbler, scene)) {
-      stack.found.push_back(std::move(*one));
+  const Pulse& middle = stack.pulses[kStacked / 2];
+  stack.seeds = search_beam(stack.pulses, stack.sweep->stations, mode_s_in_beam(middle, scene),
+                            scene.pool, scene.context, stack.cost);
+  std::erase_if(stack.seeds, [&](const BeamSeed& seed) {
+    return !scene.surroundings.covers(seed.position) ||
+           is_known(seed, scene.context.to_utc(middle.heard), scene);
+  });
+}
+
+// The likeliest seed at each place. Stacks overlap, so most aircraft give several.
+std::vector<Trial> trials_of(std::span<const Stack> stacks, SearchCost& cost) {
+  std::vector<Trial> all;
+  for (const Stack& stack : stacks) {
+    cost.work += stack.cost.work;
+    cost.cut_short += stack.cost.cut_short;
+    for (const BeamSeed& seed : stack.seeds) {
+      all.push_back({&seed, stack.pulses});
     }
   }
-  stack.cost.work += kBudget - budget;
-  stack.cost.cut_short += degarbler.spent() ? 1 : 0;
+  std::vector<const Trial*> ranked;
+  std::ranges::transform(all, std::back_inserter(ranked), [](const Trial& one) { return &one; });
+  std::ranges::stable_sort(ranked, std::greater{},
+                           [](const Trial* one) { return one->seed->odds; });
+  std::vector<Trial> chosen;
+  for (const Trial* trial : ranked) {
+    if (chosen.size() == kMostTrials) {
+      ++cost.cut_short;
+      break;
+    }
+    if (std::ranges::none_of(chosen, [&](const Trial& other) {
+          return (trial->seed->position - other.seed->position).squaredNorm() <
+                 maths::square(kSameSeedM);
+        })) {
+      chosen.push_back(*trial);
+    }
+  }
+  return chosen;
 }
 
 }  // namespace
@@ -148,18 +181,30 @@ std::vector<Discovery> discover_in_beams(const Scene& scene, SearchCost& cost) {
     return {};
   }
   scene.surroundings.for_each(stacks.size(), [&](std::size_t i) { search(stacks[i], scene); });
+  std::vector<Trial> trials = trials_of(stacks, cost);
+  scene.surroundings.for_each(
+      (trials.size() + kTrialsInJob - 1) / kTrialsInJob, [&](std::size_t job) {
+        std::int64_t budget = 0;
+        Degarbler degarbler(scene.pool, scene.context, budget);
+        for (Trial& trial :
+             std::span(trials).subspan(job * kTrialsInJob) | std::views::take(kTrialsInJob)) {
+          budget = kBudget;
+          trial.found = track_from(*trial.seed, trial.pulses, degarbler, scene);
+          trial.work = kBudget - budget;
+        }
+      });
   std::vector<Discovery> all;
-  for (Stack& stack : stacks) {
-    cost.work += stack.cost.work;
-    cost.cut_short += stack.cost.cut_short;
-    for (Discovery& one : stack.found) {
-      const Ecef& place = one.track.motion().position();
-      if (std::ranges::none_of(all, [&](const Discovery& other) {
-            return (place - other.track.motion().position()).squaredNorm() <
-                   maths::square(kSameSeedM);
-          })) {
-        all.push_back(std::move(one));
-      }
+  for (Trial& trial : trials) {
+    cost.work += trial.work;
+    if (!trial.found) {
+      continue;
+    }
+    const Ecef& place = trial.found->track.motion().position();
+    if (std::ranges::none_of(all, [&](const Discovery& other) {
+          return (place - other.track.motion().position()).squaredNorm() <
+                 maths::square(kSameSeedM);
+        })) {
+      all.push_back(std::move(*trial.found));
     }
   }
   return all;

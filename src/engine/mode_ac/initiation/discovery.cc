@@ -12,7 +12,7 @@ bool offer(const Detection& detection, Track& track, const Scene& scene) {
       track.answers().match(decision->sent) != Answers::Match::kNone) {
     return false;
   }
-  track.answers().add(decision->sent, decision->on_time);
+  track.answers().add(decision->sent, decision->assignment.on_time);
   Assignment assignment = decision->assignment;
   // The pass that a track is made from is no evidence for it.
   if (scene.context.to_utc(detection.sent) - track.began() < kBeamPass) {

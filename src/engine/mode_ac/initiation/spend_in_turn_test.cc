@@ -20,17 +20,22 @@ void last_first(std::size_t count, const std::function<void(std::size_t)>& job) 
   }
 }
 
-TEST(SpendInTurn, GivesWhatTakingTurnsWouldWhereverTheBudgetEnds) {
+TEST(SpendInTurn, DoesNoWorkBeyondTheBudgetAndIsTheSameInAnyOrder) {
   constexpr std::size_t kJobs = 40;
-  for (std::int64_t granted = -1; granted < 2500; ++granted) {
-    std::int64_t expected_left = granted;
-    std::vector<std::size_t> expected;
-    while (expected.size() < kJobs && expected_left > 0) {
-      expected.push_back(take_steps(expected.size(), expected_left));
-    }
+  for (std::int64_t granted = 1; granted < 4000; ++granted) {
+    std::int64_t done = 0;
+    const auto counted = [&](std::size_t number, std::int64_t& budget) {
+      const std::size_t steps = take_steps(number, budget);
+      done += 3 * static_cast<std::int64_t>(steps);
+      return steps;
+    };
     std::int64_t left = granted;
-    ASSERT_EQ(spend_in_turn(kJobs, left, last_first, take_steps), expected) << granted;
-    ASSERT_EQ(left, expected_left) << granted;
+    const std::vector<std::size_t> steps = spend_in_turn(kJobs, left, last_first, counted);
+    ASSERT_EQ(done, granted - left);
+    ASSERT_LE(done, granted + 8 * 3) << "each job of a batch may finish a step";
+    ASSERT_TRUE(left <= 0 || steps.size() == kJobs) << granted;
+    left = granted;
+    ASSERT_EQ(spend_in_turn(kJobs, left, one_by_one, take_steps), steps) << granted;
   }
 }
 

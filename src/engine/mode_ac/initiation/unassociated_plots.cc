@@ -253,12 +253,18 @@ void UnassociatedPlots::remove(const Run& run) {
   }
 }
 
+// Indexing costs more than passing over a few that have lapsed.
 void UnassociatedPlots::sweep(WallTime now) {
-  std::erase_if(plots_, [now](const Plot& plot) {
+  constexpr std::ptrdiff_t kOneIn = 8;
+
+  const auto has_lapsed = [now](const Plot& plot) {
     return std::chrono::abs(now - plot.time) >
            (is_certain(plot) ? kLongReach : kUsualReach).longest;
-  });
-  index_all();
+  };
+  if (kOneIn * std::ranges::count_if(plots_, has_lapsed) > std::ssize(plots_)) {
+    std::erase_if(plots_, has_lapsed);
+    index_all();
+  }
 }
 
 void UnassociatedPlots::clear() {

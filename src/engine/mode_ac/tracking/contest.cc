@@ -374,8 +374,7 @@ std::optional<Decision> Contest::decide() const {
                                 std::cmp_less(std::popcount(winner.members), kFewestArrivals),
                     .identity = winner.identity,
                     .expected = winner.expected,
-                    .sigma_m = winner.sigma_m,
-                    .on_time = winner.on_time};
+                    .sigma_m = winner.sigma_m};
   double others = 1 + unknown_odds_;
   double nearest_m2 = square(kCompanionM);
   for (const Entry& entry : entries_) {
@@ -396,6 +395,7 @@ std::optional<Decision> Contest::decide() const {
                          maths::log(winner.odds / others),
                          read(winner),
                          close};
+  decision.assignment.on_time = winner.on_time;
   weigh_bystanders(winner, decision.assignment);
   return decision;
 }

@@ -29,7 +29,6 @@ struct Decision {
   Target identity;                  // The sender's, with where it was expected and how surely.
   Ecef expected = Ecef::Zero();
   double sigma_m = 0;
-  bool on_time = false;  // For the detection's interrogation.
 };
 
 using Asides = boost::container::small_vector<std::pair<std::uint32_t, Aside>, 4>;

@@ -438,6 +438,9 @@ Identity correlate(std::uint32_t row, bool sure, TrackTable& table, const Contex
     track.correlation().substance.on_sure_reply(track.began(), track.time(), own.place,
                                                 room_m(track, table));
   }
+  if (sure && track.is_evident()) {
+    track.correlation().substance.on_evident_reply();
+  }
   Identity identity = against_tracks(track, own, table);
   if (!track.dropped()) {
     identity = std::max(identity, against_mode_s(track, own, table));

@@ -185,6 +185,11 @@ void Lookalikes::forgive() {
   silence_.doubt_m = 0;
 }
 
+void Lookalikes::begin_on_course() {
+  is_proved_ = true;
+  trail_ = {};
+}
+
 bool Lookalikes::was_lately_lost() const { return last_.time - lost_ < kSideLasts; }
 
 bool Lookalikes::may_be_confused() const {

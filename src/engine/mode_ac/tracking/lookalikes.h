@@ -28,6 +28,9 @@ class Lookalikes {
   [[nodiscard]] CrossingDoubt judge(WallTime now);
   void forgive();  // The track has no id to lose.
 
+  // The new track has foreseen a reply so well that its course is no line between two aircraft.
+  void begin_on_course();
+
   // Whether it has any, and is heard so seldom that a new track could be of either.
   [[nodiscard]] bool may_be_confused() const;
 

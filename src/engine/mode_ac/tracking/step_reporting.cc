@@ -111,6 +111,7 @@ void ModeAcTracker::Step::hand_over(Track& track, Draft draft) {
   draft.report.target = track.target();
   draft.needs_new_id = track.correlation().lost_its_id;
   draft.has_lookalike = track.correlation().lookalikes.may_be_confused();
+  draft.evident_since = track.is_evident() ? std::optional(track.began()) : std::nullopt;
   track.on_reported(draft.report.time, context_);
   yield_.drafts.push_back(std::move(draft));
 }
@@ -119,6 +120,9 @@ bool ModeAcTracker::Step::may_have_crossed(Track& track) {
   Correlation& known = track.correlation();
   if (!track.was_reported()) {
     known.lookalikes.forgive();
+    if (track.is_evident()) {
+      known.lookalikes.begin_on_course();
+    }
   }
   const CrossingDoubt verdict =
       std::max(known.swaps.judge(track, table_), known.lookalikes.judge(tracker_.searched_until_));

@@ -56,6 +56,8 @@ void Substance::on_sure_reply(WallTime began, WallTime time, const Forecast& pla
   velocity_m_per_s_ = place.velocity_m_per_s.cast<float>();
 }
 
+void Substance::on_evident_reply() { evidence_ = kMost; }
+
 void Substance::doubt() {
   evidence_ = std::min(evidence_, 0.0F);
   proved_ = false;

@@ -19,6 +19,7 @@ class Substance {
   // `room_m` is how far the nearest aircraft is that it could be taken for.
   void on_sure_reply(WallTime began, WallTime time, const Forecast& place,
                      double room_m = std::numeric_limits<double>::infinity());
+  void on_evident_reply();  // One that no phantom could have had, so that it needs no more.
   // Its replies may be those of an aircraft that is known already, so they have proved nothing.
   void doubt();
 

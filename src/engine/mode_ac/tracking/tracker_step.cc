@@ -219,8 +219,8 @@ void ModeAcTracker::Step::commit(const Decision& decision) {
     return;
   }
   Track& track = table_.tracks()[row];
-  track.answers().add(decision.sent, decision.on_time);
-  if (decision.on_time && reply.gain > kTellingGain && decision.sigma_m < kWellPlacedM) {
+  track.answers().add(decision.sent, reply.on_time);
+  if (reply.on_time && reply.gain > kTellingGain && decision.sigma_m < kWellPlacedM) {
     track.answers().delay().learn(*detection.interrogation, decision.expected, decision.sent);
   }
   const std::optional<Target>& mode_s = track.correlation().mode_s;
