@@ -35,7 +35,7 @@ class Calibrator {
   [[nodiscard]] FitJobs fits() const;
 
   // It shares only what never changes, so another thread may save it while this one goes on.
-  [[nodiscard]] Calibrator copy() const;
+  [[nodiscard]] Calibrator copy(const ForEach& for_each = one_by_one) const;
   // Equal histories give equal bytes, and a loaded copy goes on exactly as the original does.
   [[nodiscard]] Bytes save() const;
   [[nodiscard]] static std::optional<Calibrator> load(ByteView saved);

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "engine/calibration/test_network.h"
 
 namespace wam::engine {
@@ -278,6 +280,30 @@ TEST(Calibrator, WildTimesBreakNothing) {
   EXPECT_GE(grid.usable_count(), grid.stations.size() - 4);
   EXPECT_LT(grid.worst_error_ns(), 120);
   EXPECT_LT(grid.utc_error(20), 2ms);
+}
+
+TEST(Calibrator, ALargeNetworkIsTheSameOnManyThreadsAndItsCopyStaysAsItWas) {
+  const ForEach all_at_once = [](std::size_t count, const auto& job) {
+    std::vector<std::jthread> threads;
+    while (count > 0) {
+      threads.emplace_back(job, --count);
+    }
+  };
+  GridNetwork grid({.columns = 24, .rows = 24, .replies_per_tick = 8});
+  for (Station& station : std::span(grid.described.stations).first(96)) {
+    station.clock = ClockSource::kGnss;
+  }
+  Calibrator other;
+  grid.on_tick = [&](const Tick& tick, const auto& network, const CommonInput& input) {
+    static_cast<void>(other.step(tick, network, input, {}, kOldestReport, all_at_once));
+  };
+  grid.run(3s);
+  const Calibrator copy = other.copy(all_at_once);
+  const Bytes then = grid.calibrator.save();
+  grid.run(1s);
+  EXPECT_TRUE(grid.usable(300));
+  EXPECT_TRUE(other.save() == grid.calibrator.save());
+  EXPECT_TRUE(copy.save() == then);
 }
 
 }  // namespace

@@ -119,7 +119,7 @@ std::vector<ReplySample> ReplySampler::taken_of(const ReplySample& of_reply) con
       continue;
     }
     std::ranges::copy_if(
-        std::ranges::equal_range(taken.samples, of_reply.frame_key, {}, &ReplySample::frame_key),
+        std::ranges::equal_range(*taken.samples, of_reply.frame_key, {}, &ReplySample::frame_key),
         std::back_inserter(samples), [&](const ReplySample& sample) {
           return std::chrono::abs(sample.roughly - of_reply.roughly) <= kReplySpread;
         });
@@ -133,9 +133,9 @@ SampledReplies ReplySampler::take(NetworkTime now) {
   });
   const std::vector<ReplySample> all = by_frame_and_time(std::exchange(waiting_, {}));
   SampledReplies replies;
-  Taken taken{now};
+  std::vector<ReplySample> taken;
   replies.first.reserve(all.size());
-  taken.samples.reserve(all.size());
+  taken.reserve(all.size());
   waiting_.reserve(all.size());
   each_reply(all, kReplySpreadOverIslands, [&](std::span<const ReplySample> reply) {
     const auto add_to = [&](auto& to) { to.insert(to.end(), reply.begin(), reply.end()); };
@@ -152,12 +152,12 @@ SampledReplies ReplySampler::take(NetworkTime now) {
     }
     replies.grown.insert(replies.grown.end(), earlier.begin(), earlier.end());
     add_to(earlier.empty() ? replies.first : replies.grown);
-    add_to(taken.samples);
+    add_to(taken);
   });
   replies.grown = by_frame_and_time(replies.grown);
   std::erase_if(taken_,
                 [&](const Taken& old) { return std::chrono::abs(now - old.at) > kOldestReport; });
-  taken_.push_back(std::move(taken));
+  taken_.push_back({now, std::make_shared<const std::vector<ReplySample>>(std::move(taken))});
   return replies;
 }
 

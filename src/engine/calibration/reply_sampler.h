@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <tuple>
@@ -69,7 +70,7 @@ class ReplySampler {
   // The receptions that one call of take() was the first to hand over.
   struct Taken {
     NetworkTime at;
-    std::vector<ReplySample> samples;
+    std::shared_ptr<const std::vector<ReplySample>> samples;
   };
 
   [[nodiscard]] std::optional<std::int32_t> own_or_borrowed_ft(const Frame& frame, Address aircraft,

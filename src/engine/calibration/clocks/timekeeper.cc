@@ -414,9 +414,17 @@ void Timekeeper::apply_events(Records& records, WallTime now) {
   events_.clear();
 }
 
-bool Timekeeper::listen(Records& records, WallTime now) {
-  for (BeaconRecord& beacon : records.beacons) {
-    beacon.cell.settle(now, events_);
+bool Timekeeper::listen(Records& records, WallTime now, const ForEach& for_each) {
+  constexpr std::size_t kCellsInAJob = 128;
+  std::vector<ClockEvents> events((records.beacons.size() + kCellsInAJob - 1) / kCellsInAJob);
+  for_each(events.size(), [&](std::size_t job) {
+    for (BeaconRecord& beacon :
+         std::span(records.beacons).subspan(job * kCellsInAJob) | std::views::take(kCellsInAJob)) {
+      beacon.cell.settle(now, events[job]);
+    }
+  });
+  for (const ClockEvents& some : events) {
+    events_.insert(events_.end(), some.begin(), some.end());
   }
   choose_senders(records, now, events_);
   apply_events(records, now);
@@ -431,7 +439,8 @@ bool Timekeeper::listen(Records& records, WallTime now) {
   return urgent_;
 }
 
-void Timekeeper::update(Records& records, OtherSources& others, const Sites& sites, WallTime now) {
+void Timekeeper::update(Records& records, OtherSources& others, const Sites& sites, WallTime now,
+                        const ForEach& for_each) {
   waiting_ = 0;
   note_lost(records, now);
   drop_clocks_found_amid_a_backlog(records);
@@ -440,7 +449,7 @@ void Timekeeper::update(Records& records, OtherSources& others, const Sites& sit
   others.remember(records);
   const std::vector<Island> islands = others.join(
       tie_by_traffic(adjustment_.adjust(records, now, present), crossings_, records, present),
-      records, sites, now, present);
+      records, sites, now, present, for_each);
   in_parts_ = adjustment_.part_count() != 1;
   urgent_ = (!is_large(records) && (in_parts_ || adjustment_.is_learning())) ||
             most_clocks_wander(records);

@@ -10,6 +10,7 @@
 #include "engine/calibration/network_time/crossings.h"
 #include "engine/calibration/network_time/utc_tie.h"
 #include "engine/calibration/records.h"
+#include "engine/for_each.h"
 
 namespace wam::engine {
 
@@ -30,13 +31,14 @@ class Timekeeper {
   [[nodiscard]] std::vector<Crossing>& crossings() { return crossings_; }
 
   // Judges the transmissions that are complete. Returns whether update() should follow at once.
-  [[nodiscard]] bool listen(Records& records, WallTime now);
+  [[nodiscard]] bool listen(Records& records, WallTime now, const ForEach& for_each);
 
   // Whether the last update found more than one PartId.
   [[nodiscard]] bool is_in_parts() const { return in_parts_; }
 
   // Brings each station's `adjusted` and `clock` up to date.
-  void update(Records& records, OtherSources& others, const Sites& sites, WallTime now);
+  void update(Records& records, OtherSources& others, const Sites& sites, WallTime now,
+              const ForEach& for_each);
 
   [[nodiscard]] const UtcTie& tie() const { return tie_; }
 

@@ -129,9 +129,12 @@ std::vector<Disagreement> disagreements_of(const Findings& region, const Eigen::
                           in_force.shift.value_or(Shift{}).ecef_m}});
     }
   }
+  for (auto& [component, all_m] : by_component_m) {
+    all_m = {median(all_m)};
+  }
   std::vector<Disagreement> all;
   for (auto& [component, each] : rim) {
-    each.late_m -= median(by_component_m[component]);
+    each.late_m -= by_component_m[component].front();
     if (std::abs(each.late_m) + each.shift_ecef_m.norm() > kLeastM) {
       all.push_back(each);
     }

@@ -33,7 +33,8 @@ class OtherSources {
   // Call these before and after the beacons' adjustment. The second is as stitch().
   void remember(const Records& records);
   [[nodiscard]] std::vector<Island> join(std::vector<Island> by_beacons, Records& records,
-                                         const Sites& sites, WallTime tick_time, NetworkTime now);
+                                         const Sites& sites, WallTime tick_time, NetworkTime now,
+                                         const ForEach& for_each);
 
   [[nodiscard]] const std::shared_ptr<const ClockErrors>& errors() const { return errors_; }
 
