@@ -154,6 +154,24 @@ beacons.most_per_s = 1
   EXPECT_GT(tally.in_ellipse.value(), 0.94);
 }
 
+// The network above is compact enough to be one region. This has four.
+TEST(Learning, NorDoThoseOfALargerNetwork) {
+  const Flown tally = fly(R"(
+network.area_km2 = 600000
+network.stations = 330
+network.hubs = 4
+traffic.aircraft = 90
+traffic.mode_ac_share = 0
+beacons.per_station = 1
+beacons.fewest_per_s = 1
+beacons.most_per_s = 1
+)",
+                          6, 60);
+  EXPECT_GT(tally.five_stations.total().value(), 0.995);
+  EXPECT_LT(tally.horizontal_m.quantile(0.95), 25);
+  EXPECT_GT(tally.in_ellipse.value(), 0.94);
+}
+
 TEST(Learning, SitesThatWereReadOffAMapGiveSharpReportsWithHonestEllipses) {
   const Flown tally = fly(R"(
 network.area_km2 = 180000

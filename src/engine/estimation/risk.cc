@@ -23,9 +23,8 @@ constexpr double kAloftSigmas = 3;
 // Of a clock's own lasting variance. The fit's covariance has the rest, as the noise of its paths.
 // The trials are in journal/gate-on-risk.md.
 constexpr double kOwnShare = 0.45;
-// Among several regions a bias is moved after its fit, to close the seams, so the fit's covariance
-// stands for less of it.
-constexpr double kOwnShareAmidSeams = 0.7;
+// In a wide network the clocks wander between its rarer fits, whose covariance stands for less.
+constexpr double kOwnShareIfWide = 0.7;
 // Faint echoes show in no clock, and in aircraft's residuals only as far as stations are to spare.
 // This is each station's variance by them, times that number.
 constexpr double kFaintEchoesM2 = 9;
@@ -191,7 +190,7 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   Matrix4d lasting_m2 = Matrix4d::Zero();  // Its rows are those of a story's mean.
   lasting_m2.topLeftCorner<3, 3>() = exposure.lasting_m2(linear.gain);
   lasting_m2(3, 3) = exposure.map_m2;
-  const double own_share = (exposure.has_seams ? kOwnShareAmidSeams : kOwnShare) *
+  const double own_share = (exposure.is_wide ? kOwnShareIfWide : kOwnShare) *
                            std::max(std::popcount(fix.used) / kMostIndependentClocks, 1.0);
   Eigen::Matrix2d level_m2 = lasting_m2.topLeftCorner<2, 2>();
   Eigen::Matrix2d by_each_m2 = Eigen::Matrix2d::Zero();  // For a square metre at each station.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <cmath>
 #include <map>
 
 #include "engine/calibration/fit/reflectors.h"
@@ -143,14 +144,18 @@ std::vector<Branch> with_benefit(const Candidate& candidate, const Adjustment& a
   return branches;
 }
 
-// A large region adopts no such fault: the biases and the map of echoes have taken it up. Dozens of
-// candidates explain each one, and as likely faults they would all widen the same fixes.
-void hold_the_faint(double all_odds, std::vector<Branch>& branches) {
+// A large region adopts no faint fault: the biases and the map of echoes have taken it up. Dozens
+// of candidates explain each one, and as likely faults they would all widen the same fixes. A
+// beacon can go a kilometre and move no clock by more than it wanders, so it is judged by `late_m`,
+// the most that it does to any.
+void hold_if_faint(const Candidate& candidate, const Adjustment& adjustment, double all_odds,
+                   double late_m, Branch& branch) {
   constexpr double kFaintM = 25;
-  for (Branch& branch : branches) {
-    if (branch.mean_m.norm() < kFaintM && branch.spread_m.norm() < kFaintM) {
-      branch.log_odds = std::min(branch.log_odds, quick_log(kMostForFaint * all_odds));
-    }
+  const bool is_faint = (branch.mean_m.norm() < kFaintM && branch.spread_m.norm() < kFaintM) ||
+                        (candidate.fault.kind == FaultKind::kBeaconPlace && late_m < 2 * kFaintM);
+  if (is_faint && discounts_the_faint(adjustment) && !candidate.instead_of &&
+      !candidate.fault.is_random()) {
+    branch.log_odds = std::min(branch.log_odds, quick_log(kMostForFaint * all_odds));
   }
 }
 
@@ -165,12 +170,12 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
   if (branches.empty()) {
     return;
   }
-  if (discounts_the_faint(adjustment) && !candidate.instead_of && !candidate.fault.is_random()) {
-    hold_the_faint(all_odds, branches);
-  }
   const auto stations = std::ssize(doubts.stations);
   if (candidate.cross.empty() && !candidate.instead_of &&
       (!candidate.began_in || candidate.fault.is_random())) {
+    for (Branch& branch : branches) {
+      hold_if_faint(candidate, adjustment, all_odds, HUGE_VAL, branch);
+    }
     add_direct(candidate, branches, all_odds, doubts);
     return;
   }
@@ -188,7 +193,7 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
       effect.offset.segment<Story::kWeatherTerms>(weather_column).cast<float>();
   const std::vector<int> felt = may_feel(effect, branches, columns, stations);
   std::vector<double> worst_m(columns.size());
-  for (const Branch& branch : branches) {
+  for (Branch& branch : branches) {
     double largest_m = live.is_direct ? branch.mean_m.norm() + branch.spread_m.norm() : 0;
     for (const int i : felt) {
       const Eigen::RowVector3d slope = effect.slopes.row(columns[i]);
@@ -199,6 +204,7 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
       largest_m = std::max(largest_m, size_m);
     }
     if (largest_m > kHarmlessM) {
+      hold_if_faint(candidate, adjustment, all_odds, largest_m, branch);
       live.sizes.push_back(size_of(candidate, branch, all_odds));
     }
   }

@@ -239,6 +239,28 @@ TEST(NetworkFit, AColdStartThatShedsLoadIsNotLeftWithItsFirstFits) {
   EXPECT_GE(fits.size(), 4U);
 }
 
+std::size_t most_fits_at_once(GridNetwork& grid) {
+  std::size_t most = 0;
+  grid.on_tick = [&](const Tick&, const auto&, const CommonInput&) {
+    most = std::max(most, grid.calibrator.fits().size());
+  };
+  grid.run(3s);
+  grid.on_tick = nullptr;
+  return most;
+}
+
+TEST(NetworkFit, ACompactNetworkIsOneRegionAndKeepsItThroughAnEdit) {
+  GridNetwork compact({.columns = 16, .rows = 12, .replies_per_tick = 8});
+  EXPECT_EQ(most_fits_at_once(compact), 1U);
+  const SharedBytes findings = compact.calibrator.save_parts().at(1);
+  compact.edit();
+  compact.run(kTickLength);
+  EXPECT_GT(compact.calibrator.save_parts().at(1)->size(), findings->size() / 2);
+
+  GridNetwork strip({.columns = 48, .rows = 4, .replies_per_tick = 8});
+  EXPECT_EQ(most_fits_at_once(strip), 2U);
+}
+
 // It has 88 stations, and about 16 hear each reply.
 struct LargeRegion : testing::Test {
   static constexpr std::size_t kInTheMiddle = 35;

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "engine/calibration/fit/live_faults.h"
+
 namespace wam::engine {
 namespace {
 
@@ -54,6 +56,40 @@ TEST(Weighing, AClockThatWandersWithinItsStatedErrorShowsNoOnsetInALargeRegion) 
 
 TEST(Weighing, AStepBeyondThatErrorDoes) {
   EXPECT_GT(best_log_odds_of_an_onset(large_region(70, 2s)), 3);
+}
+
+// A beacon 200 km off, which all hear, seems to have gone so much farther in the last 4 s.
+float chance_that_a_beacon_moved(double by_deg) {
+  constexpr Address kBeacon = 0xF00001;
+  const Ecef from = to_ecef({0.5, 2.3, 0});
+  const Ecef to = to_ecef({0.5, 2.3 + by_deg, 0});
+  Evidence evidence = large_region(0, 0s);
+  evidence.beacons = {{kBeacon, from}};
+  for (const SurveyedSite& station : evidence.stations) {
+    evidence.paths.push_back({.beacon = kBeacon, .station = station.id, .variance_m2 = 9});
+  }
+  for (StoredReply& reply : evidence.replies) {
+    const double share = std::max(1 - to_seconds(evidence.time - reply.time) / 4, 0.0);
+    for (StoredHearing& hearing : reply.hearings) {
+      const Ecef& station = evidence.stations[hearing.index].position;
+      hearing.late_m -=
+          static_cast<float>(share * ((to - station).norm() - (from - station).norm()));
+    }
+  }
+  const Adjustment adjustment(evidence, {});
+  const RegionDoubts doubts = live_faults(adjustment, Weighing(adjustment));
+  float most = 0;
+  for (const RegionDoubts::Listed& listed : doubts.listed) {
+    for (const RegionDoubts::Size& size : doubts.sizes_of(listed)) {
+      most = std::max(most, listed.fault.subject == kBeacon ? size.chance : 0);
+    }
+  }
+  return most;
+}
+
+TEST(Weighing, ABeaconsMoveIsLikelyOnlyIfItShiftsClocksByMoreThanTheyWander) {
+  EXPECT_NEAR(chance_that_a_beacon_moved(0.002), 0.04, 0.005);
+  EXPECT_GT(chance_that_a_beacon_moved(0.04), 0.2);
 }
 
 }  // namespace
