@@ -19,6 +19,11 @@ constexpr std::size_t kMostReplies = 128;
 constexpr std::array kPlaces{&Registers::advisory, &Registers::vertical_intention,
                              &Registers::track_and_turn, &Registers::heading_and_speed};
 
+bool is_advisory(const Frame& frame) {
+  const bool is_squitter = downlink_format(frame) == 17 || downlink_format(frame) == 18;
+  return frame.bytes[4] == (is_squitter ? kAdsbAdvisory : kAdvisoryRegister);
+}
+
 // Data parity can put another aircraft's reply under this address.
 bool is_anothers(const Frame& frame, const Report& report, Duration age) {
   constexpr double kSlackFt = 300;
@@ -47,14 +52,13 @@ void keep_threat(const RegisterBits& earlier, RegisterBits& coordination) {
 
 }  // namespace
 
+bool RegisterInbox::keeps(const Frame& frame) {
+  return is_advisory(frame) ? advisory(register_of(frame)).has_value()
+                            : may_have_data_parity(frame) && frame.bytes[4] != kCallsignRegister;
+}
+
 bool RegisterInbox::hear(const Context& context, const Reception& reception) {
-  const Frame& frame = reception.frame;
-  const bool is_comm_b = may_have_data_parity(frame);
-  const bool is_squitter = !is_comm_b && downlink_format(frame) != 16;
-  if (frame.bytes[4] == (is_squitter ? kAdsbAdvisory : kAdvisoryRegister)) {
-    return advisory(register_of(frame)) && keep(context, reception, advisories_);
-  }
-  return is_comm_b && frame.bytes[4] != kCallsignRegister && keep(context, reception, replies_);
+  return keep(context, reception, is_advisory(reception.frame) ? advisories_ : replies_);
 }
 
 void RegisterInbox::add_copy(const Context& context, const Reception& reception, Reply& reply) {

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "engine/estimation/linear_fix.h"
 #include "engine/solving/limits.h"
 #include "geo/maths.h"
 
@@ -24,8 +23,8 @@ constexpr double kSharpM = 25;
 constexpr int kSpareToTest = 2;
 // The next fix may well do better, and should not take that on.
 constexpr double kDoubtfulHeightM = 140;
-// But with its share of lasting errors, no fix that is coarser than this can bear a height out.
-constexpr double kUsefulHeightM = 150;
+// But a fix that is coarser than this adds too little to a height to be weighed for it.
+constexpr double kUsefulHeightM = 60;
 
 bool is_on_course(const TrackFilter& track, WallTime sent, const Fix& fix) {
   const Eigen::Vector3d& place = fix.position_ecef_m;
@@ -47,7 +46,7 @@ Eigen::Matrix2d root_of(const Eigen::Matrix2d& covariance_m2) {
     return;
   }
   if (fix.doubt() || !is_on_course(track, track.time(), fix) ||
-      !(track.estimate().covariance_m2.trace() < square(kSharpM))) {
+      !(track.variance_m2() < square(kSharpM))) {
     *this = {};
     return;
   }
@@ -65,43 +64,39 @@ Eigen::Matrix2d root_of(const Eigen::Matrix2d& covariance_m2) {
 }
 
 // The course says nothing of the height, whose risk is known only for a fix like the last.
-bool Clearance::is_alike(const Fix& fix) const {
-  return fix.spare >= spare_ && fix.left_out == 0 && fix.chi_square < chi_square_limit(fix.spare) &&
-         timed_sigma_m_ > 0 && timed_height_m2_ < square(kDoubtfulHeightM);
-}
-
-// Stations share some of their lasting errors, so more of them take less off that than off the
-// noise.
-double Clearance::scaled_m2(double timed_sigma_m) const {
-  const double coarser = timed_sigma_m_ > 0 ? timed_sigma_m / timed_sigma_m_ : 1;
-  return coarser * std::max(coarser, 1.0) * timed_height_m2_;
+std::optional<double> Clearance::carried_m2(const Fix& fix) const {
+  if (fix.rival || fix.height_is_own) {
+    return std::nullopt;
+  }
+  if (fix.timed_height && fix.spare >= spare_ && fix.left_out == 0 &&
+      fix.chi_square < chi_square_limit(fix.spare) && timed_sigma_m_ > 0 &&
+      timed_height_m2_ < square(kDoubtfulHeightM)) {
+    // Stations share some of their lasting errors, so more of them take less off that than off the
+    // noise.
+    const double coarser = fix.timed_height->sigma_m / timed_sigma_m_;
+    return coarser * std::max(coarser, 1.0) * timed_height_m2_;
+  }
+  const bool may_tell = fix.timed_height && fix.timed_height->sigma_m < kUsefulHeightM;
+  return may_tell ? std::nullopt : std::optional(HUGE_VAL);
 }
 
 std::optional<double> Clearance::timed_height_m2(WallTime sent, const Fix& fix) const {
-  return sent < until_ - kRenewedWithin && fix.timed_height && !fix.rival && !fix.height_is_own &&
-                 is_alike(fix)
-             ? std::optional(scaled_m2(fix.timed_height->sigma_m))
-             : std::nullopt;
+  return sent < until_ - kRenewedWithin ? carried_m2(fix) : std::nullopt;
 }
 
 [[gnu::flatten]] std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent,
                                                         const Fix& fix) const {
-  if (sent >= until_ || fix.rival || fix.height_is_own || !is_on_course(track, sent, fix)) {
-    return std::nullopt;
-  }
-  const bool alike = is_alike(fix);
-  const double timed_sigma_m = fix.timed_height ? fix.timed_height->sigma_m : kUsefulHeightM;
-  if (!alike && timed_sigma_m < kUsefulHeightM) {
+  const std::optional<double> timed_m2 = carried_m2(fix);
+  if (sent >= until_ || !timed_m2 || !is_on_course(track, sent, fix)) {
     return std::nullopt;
   }
   const Eigen::Matrix2d root_m = root_of(fix.covariance_m2);
   const double sharper = std::sqrt(std::max(variance_m2_ / fix.covariance_m2.trace(), 1.0));
-  return Risk{
-      .lasting_m2 = sharper * root_m * lasting_.cast<double>() * root_m,
-      .timed_height_m2 = std::max(scaled_m2(timed_sigma_m), alike ? 0 : square(kCoarseHeightM)),
-      .mapped_height_m2 = mapped_height_m2_,
-      .is_aloft = false,
-      .was_weighed = false};
+  return Risk{.lasting_m2 = sharper * root_m * lasting_.cast<double>() * root_m,
+              .timed_height_m2 = *timed_m2,
+              .mapped_height_m2 = mapped_height_m2_,
+              .is_aloft = false,
+              .was_weighed = false};
 }
 
 }  // namespace wam::engine

@@ -20,9 +20,8 @@ class Clearance {
   // For a fix that `track` has yet to take. Empty if the gate must weigh it.
   [[nodiscard]] std::optional<Risk> risk_of(const TrackFilter& track, WallTime sent,
                                             const Fix& fix) const;
-
   // That part of a fix's risk, for one whose place the gate is to weigh. Empty if it must weigh
-  // that too.
+  // that too, and infinite if the height is not worth that.
   [[nodiscard]] std::optional<double> timed_height_m2(WallTime sent, const Fix& fix) const;
 
   template <class Self>
@@ -32,8 +31,7 @@ class Clearance {
   }
 
  private:
-  [[nodiscard]] bool is_alike(const Fix& fix) const;
-  [[nodiscard]] double scaled_m2(double timed_sigma_m) const;
+  [[nodiscard]] std::optional<double> carried_m2(const Fix& fix) const;
 
   WallTime until_;
   Eigen::Matrix2f lasting_ = Eigen::Matrix2f::Zero();  // In units of that fix's own error.

@@ -59,7 +59,7 @@ TEST_F(Cleared, AnyOtherIsWeighed) {
   }
 }
 
-TEST_F(Cleared, AFixThatIsLessWellTestedIsWeighedOrHasItsHeightInDoubt) {
+TEST_F(Cleared, AFixThatIsLessWellTestedIsWeighedOrGivesNoHeight) {
   for (const auto spoil : std::initializer_list<void (*)(Fix&)>{
            [](Fix& fix) { fix.spare = 1; }, [](Fix& fix) { fix.left_out = 1; },
            [](Fix& fix) { fix.chi_square = 20; }}) {
@@ -67,7 +67,7 @@ TEST_F(Cleared, AFixThatIsLessWellTestedIsWeighedOrHasItsHeightInDoubt) {
     spoil(fix);
     EXPECT_FALSE(next(fix));
     fix.timed_height = Height{3000, 160};
-    EXPECT_GE(next(fix).value().timed_height_m2, 300 * 300);
+    EXPECT_EQ(next(fix).value().timed_height_m2, HUGE_VAL);
   }
 }
 
@@ -94,13 +94,13 @@ TEST_F(Cleared, TheTimedHeightIsWeighedAgainHoweverOftenThePlaceIs) {
   EXPECT_EQ(spared, 19);
 }
 
-TEST_F(Cleared, ADoubtOfTheHeightIsTakenOnOnlyByAFixThatCouldNotLiftIt) {
+TEST_F(Cleared, AfterADoubtOfTheHeightOnlyAFixThatCouldLiftItIsWeighed) {
   Fix fix = fix_at(0);
   fix.timed_height = Height{3000, 200};
   fix.risk.value().timed_height_m2 = 300 * 300;
   follow(fix);
-  EXPECT_EQ(next(fix).value().timed_height_m2, 300 * 300);
-  fix.timed_height = Height{3000, 100};
+  EXPECT_EQ(next(fix).value().timed_height_m2, HUGE_VAL);
+  fix.timed_height = Height{3000, 50};
   EXPECT_FALSE(next(fix));
   fix.timed_height.reset();
   EXPECT_TRUE(next(fix));

@@ -12,8 +12,6 @@ namespace {
 
 using maths::square;
 
-// Two turns of a slow radar.
-constexpr Duration kLevelLasts = 25s;
 // An altitude that is vaguer than this when brought forward is not stated: twice it is 200 ft.
 constexpr double kWorstAltitudeSigmaM = 30;
 
@@ -53,10 +51,6 @@ constexpr double kSteadyForS = 20;
 constexpr float kDoubtKept = 0.5F;
 
 }  // namespace
-
-inline bool HeightFilter::Level::recent(WallTime now) const {
-  return time.ns != 0 && now - time < kLevelLasts;
-}
 
 inline HeightFilter::Estimate HeightFilter::Level::at(WallTime now) const {
   const double t = to_seconds(now - time);
@@ -154,7 +148,8 @@ void HeightFilter::on_fix(WallTime time, const Fix& fix, Height regional_offset,
     map_variance_ =
         std::max(static_cast<float>(fix.risk->mapped_height_m2), kDoubtKept * map_variance_);
   }
-  if (!fix.timed_height) {
+  // One whose risk is not known would only make the mean seem worse.
+  if (!fix.timed_height || (fix.risk && std::isinf(fix.risk->timed_height_m2))) {
     return;
   }
   aloft_at_ = !fix.risk || fix.risk->is_aloft ? time : aloft_at_;

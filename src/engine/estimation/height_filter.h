@@ -31,8 +31,13 @@ class HeightFilter {
   // For when it was learned from altitudes that were wrong.
   void forget_offset() { offset_ = {}; }
 
+  [[nodiscard]] bool has_altitude(WallTime time) const { return altitude_.recent(time); }
   // The pressure altitude itself, brought forward to `time`. Empty if there is no recent one.
   [[nodiscard]] std::optional<Height> altitude(WallTime time) const;
+  // By how much that has been brought forward.
+  [[nodiscard]] double climbed_m(WallTime time) const {
+    return to_seconds(time - altitude_.time) * altitude_.rate_m_per_s;
+  }
   // From the pressure altitude. Empty if there is no recent one.
   [[nodiscard]] std::optional<Height> hint(WallTime time, Height regional_offset) const;
   // For SolveOptions: that, or else loosely what earlier fixes gave. Range is so curved in height
@@ -65,6 +70,8 @@ class HeightFilter {
   }
 
  private:
+  static constexpr Duration kLevelLasts = 25s;  // Two turns of a slow radar.
+
   struct Estimate {
     double value_m = 0;
     double variance = 0;
@@ -79,7 +86,9 @@ class HeightFilter {
     float covariance = 0;
     float rate_variance = 0;
 
-    [[nodiscard]] bool recent(WallTime now) const;
+    [[nodiscard]] bool recent(WallTime now) const {
+      return time.ns != 0 && now - time < kLevelLasts;
+    }
     [[nodiscard]] Estimate at(WallTime now) const;
     double update(WallTime now, Estimate measured);  // Returns its gain.
     void level_off(WallTime now);                    // It grows no younger by that.

@@ -124,7 +124,7 @@ bool ModeSHeights::expects(const Frame& frame, WallTime time) const {
          std::abs(altitude->ft * kMetresPerFoot - expected->value_m) < kUsualMissM;
 }
 
-void ModeSHeights::hear_altitude(const Frame& frame, WallTime time) {
+[[gnu::flatten]] void ModeSHeights::hear_altitude(const Frame& frame, WallTime time) {
   const std::optional<int> type = adsb_type_code(frame);
   if (type) {
     lacks_integrity_ = *type == 0 || *type == 18;
@@ -192,7 +192,7 @@ void ModeSHeights::hear_velocity(const Frame& frame, WallTime time) {
 bool ModeSHeights::is_checked(WallTime time, Height regional_offset) const {
   const HeightFilter& heights = believed(time);
   return heights.is_checked(time, regional_offset) &&
-         (!heights.altitude(time) || check_.is_current(time));
+         (!heights.has_altitude(time) || check_.is_current(time));
 }
 
 bool ModeSHeights::wants_geometric(WallTime now, Height regional_offset) const {
@@ -233,7 +233,7 @@ void ModeSHeights::moved_on(WallTime time) {
 }
 
 void ModeSHeights::touch_down(WallTime time) {
-  if (claimed_.altitude(time)) {
+  if (claimed_.has_altitude(time)) {
     sent_.ft = stated_ft(time);
   }
   claimed_.level_off(time);
@@ -241,14 +241,12 @@ void ModeSHeights::touch_down(WallTime time) {
 }
 
 std::int32_t ModeSHeights::stated_ft(WallTime time) const {
-  const double climbed_m =
-      claimed_.altitude(time)->value_m - claimed_.altitude(claimed_.last_altitude())->value_m;
-  return sent_.ft +
-         sent_.step_ft * static_cast<int>(std::lround(climbed_m / kMetresPerFoot / sent_.step_ft));
+  const double steps = claimed_.climbed_m(time) / (kMetresPerFoot * sent_.step_ft);
+  return sent_.ft + sent_.step_ft * static_cast<int>(steps + std::copysign(0.5, steps));
 }
 
 bool ModeSHeights::is_carried_too_far(WallTime time) const {
-  return !is_followed_ && claimed_.altitude(time) &&
+  return !is_followed_ && claimed_.has_altitude(time) &&
          std::abs(stated_ft(time) - sent_.ft) * kMetresPerFoot > kFarthestCarriedM;
 }
 
@@ -335,8 +333,8 @@ void ModeSHeights::doubt(WallTime time, double above_m) {
   }
 }
 
-void ModeSHeights::on_fix(WallTime time, const Fix& fix, std::optional<Height> at_claim,
-                          Height regional_offset) {
+[[gnu::flatten]] void ModeSHeights::on_fix(WallTime time, const Fix& fix,
+                                           std::optional<Height> at_claim, Height regional_offset) {
   timed_.on_fix(time, fix, regional_offset);
   const bool is_timed = fix.timed_height && timing_tells_height(fix, fix.timed_height->sigma_m,
                                                                 {fix.timed_height->value_m, 0});
@@ -390,14 +388,14 @@ void ModeSHeights::on_fix(WallTime time, const Fix& fix, std::optional<Height> a
 }
 
 const HeightFilter& ModeSHeights::believed(WallTime now) const {
-  return !disbelieves() && claimed_.altitude(now) ? claimed_ : timed_;
+  return !disbelieves() && claimed_.has_altitude(now) ? claimed_ : timed_;
 }
 
 std::optional<Height> ModeSHeights::doubted(WallTime now, Height regional_offset) const {
   return doubt_m_ != 0 && !withdrawn_ ? claimed_.hint(now, regional_offset) : std::nullopt;
 }
 
-bool ModeSHeights::is_unsettled() const {
+[[gnu::flatten]] bool ModeSHeights::is_unsettled() const {
   return check_.misfit(last_altitude(), 0) > kSuspicious ||
          is_carried_too_far(claimed_.last_altitude() + kStale) ||
          (!withdrawn_ && last_altitude() - std::max(blank_at_, swerved_at_) < kSourceLasts) ||
@@ -410,8 +408,8 @@ WallTime ModeSHeights::last_altitude() const {
   return std::max({sources_[0].heard, sources_[1].heard, claimed_.last_altitude()});
 }
 
-bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place,
-                            Height regional_offset, Report& report) const {
+[[gnu::flatten]] bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place,
+                                             Height regional_offset, Report& report) const {
   const WallTime time = track.time();
   if (!describe_motion(track, place, believed(time), regional_offset, report)) {
     return false;

@@ -135,7 +135,9 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
       aircraft.track.weigh(witnesses, kind_of(group.frame()), sent, *fix);
       const SolvedReply reply{group.frame(), witnesses, *fix, sent,
                               try_claim(aircraft.track, witnesses, *fix)};
-      if (nearest(reply, owner) == &aircraft) {
+      // One that was not weighed is on the track's course.
+      if ((aircraft_.size() == 1 && !fix->risk.value().was_weighed) ||
+          nearest(reply, owner) == &aircraft) {
         follow(context, aircraft, reply, output);
         return std::nullopt;
       }
@@ -439,7 +441,7 @@ void ModeSSender::drop_expired(WallTime now) {
   }
 }
 
-bool ModeSSender::sweep(const Context& context, ModeSOutput& output) {
+bool ModeSSender::sweep(const Context& context, bool is_beacon, ModeSOutput& output) {
   const std::size_t before = aircraft_.size();
   const WallTime now = context.tick().time;
   Refusal reason = context.tick().shedding == Shedding::kReports ? Refusal::kShed : reason_;
@@ -455,7 +457,6 @@ bool ModeSSender::sweep(const Context& context, ModeSOutput& output) {
     unsolved_ = 0;
   }
   drop_expired(now);
-  const bool is_beacon = context.sites().is_beacon(address_);  // By an edit of the network.
   for (std::size_t i = 0; i < aircraft_.size();) {
     ModeSTrack& track = aircraft_[i].track;
     if (!is_beacon && std::chrono::abs(now - track.last_fix()) <

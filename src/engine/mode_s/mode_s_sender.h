@@ -63,7 +63,7 @@ class ModeSSender {
 
   // Notes empty slots and ends silent tracks. Call about once a second. True if one ended, which
   // changes what it wants.
-  bool sweep(const Context& context, ModeSOutput& output);
+  bool sweep(const Context& context, bool is_beacon, ModeSOutput& output);
 
   [[nodiscard]] Address address() const { return address_; }
   [[nodiscard]] bool is_one_aircraft() const { return aircraft_.size() == 1; }
