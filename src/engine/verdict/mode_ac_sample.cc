@@ -14,8 +14,8 @@ void ModeAcSample::take(std::span<const Plot> all, std::uint64_t misfit_count) {
   for (const Plot& plot : all) {
     if (ground_m.size() < kMostPlaces && plot.trust == Trust::kCertain &&
         plot.covariance_m2().trace() < kWorstSigmaM * kWorstSigmaM) {
-      const Geodetic place = to_geodetic(plot.position());
-      ground_m.emplace_back(to_ecef({place.lat_deg, place.lon_deg, 0}).cast<float>());
+      const Vertical vertical = vertical_at(plot.position());
+      ground_m.emplace_back((plot.position() - vertical.height_m * vertical.up).cast<float>());
     }
   }
 }
