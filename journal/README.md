@@ -27,6 +27,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Letting the test of a site age](tests-that-age.md)
 - [Echoes that nothing has seen](unseen-echoes.md)
 - [Timing by GNSS and aircraft](time-sources.md)
+- [When spoofing ends](when-spoofing-ends.md)
 - [Telling interference from chance, and from our own error](interference.md)
 - [Keeping the clocks](calibration.md)
 - [Naming a clock that has jumped](clock-jumps.md)

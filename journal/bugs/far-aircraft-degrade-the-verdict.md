@@ -32,4 +32,7 @@ The coverage predictor was not used for the area. It asks only whether a fix is 
 
 **Still open.** Three of the eight seeds are still degraded for 18 to 25 s. A sound beacon is named there for 12 to 18 s, and in a fourth for 6 s, with chances of 0.02 to 0.1. That is as much evidence as draw 5104 gives, so no threshold parts them.
 
+**Tried since.** In sound runs a fault is blamed for only two to four slots, so one that is under evens was to count only from its fourth slot in 90 s. Sixteen sound seeds fell from 236 s degraded to 80.
+But in 80 odd networks with traffic outside (`--built outside --seed 3200570000`, 120 s), faulty networks lost 24% of their mentions of a site in doubt and sound ones 8%. In three with a faulty beacon, none was named any more. It was not kept.
+
 **Tests.** `Verdict.AirlinersFarOutsideASoundNetworkLeaveItFit`, `Judging.AircraftFarOutsideCountOnly…`, and `KnownBug.AirlinersFarOutsideANetworkCanPutASoundBeaconInDoubt`.

@@ -4,7 +4,9 @@
 #include <ranges>
 
 #include "engine/calibration/context.h"
+#include "engine/calibration/sources/clock_errors.h"
 #include "radio/lost_lock.h"
+#include "radio/mode_s.h"
 #include "timed_flight.h"
 
 namespace wam::recording::timed {
@@ -54,6 +56,105 @@ TEST(TimeSources, ClocksThatStepBackTogetherCostACrowdLittle) {
 
 TEST(TimeSources, ClocksThatStepBackOneByOneCostACrowdLittle) {
   EXPECT_GT(worst_5_s_of_a_return(4, 5), 0.97);
+}
+
+Settings six_aircraft() {
+  return all_gnss() | Settings{{"traffic.aircraft", 6},
+                               {"traffic.mode_ac_share", 0},
+                               {"special_traffic.impostors", 0},
+                               {"faults_per_minute.link_stall", 0},
+                               {"faults_per_minute.backhaul_stall", 0},
+                               {"faults_per_minute.dropout", 0},
+                               {"faults_per_minute.clock_step", 0},
+                               {"faults_per_minute.reboot", 0}};
+}
+
+// Of replies with an altitude.
+using Path = std::pair<Address, StationId>;
+std::optional<Path> path_of(const Reception& row) {
+  return !row.frame.is_mode_ac() && mode_s_altitude(row.frame) && mode_s_sender(row.frame)
+             ? std::optional(Path{mode_s_sender(row.frame)->address, row.station})
+             : std::nullopt;
+}
+
+// The busiest, and the next that shares neither end with it.
+std::pair<Path, Path> busiest_paths(const Flight& flight) {
+  std::map<Path, int> counts;
+  static_cast<void>(flight.ticks([&](FileTick& tick, Network&) {
+    for (const Reception& row : tick.rows) {
+      if (const auto path = path_of(row)) {
+        ++counts[*path];
+      }
+    }
+  }));
+  const auto count_of = [](const auto& each) { return each.second; };
+  const Path first = std::ranges::max_element(counts, {}, count_of)->first;
+  std::erase_if(counts, [&](const auto& each) {
+    return each.first.first == first.first || each.first.second == first.second;
+  });
+  return {first, std::ranges::max_element(counts, {}, count_of)->first};
+}
+
+int ticks_with(std::span<const TickOrder> orders,
+               const std::function<bool(const engine::Context&)>& holds) {
+  int count = 0;
+  auto next = orders.begin();
+  Pipeline().run([&] { return next != orders.end() ? std::optional(*next++) : std::nullopt; },
+                 [&](const TickResult& result) { count += holds(result.context) ? 1 : 0; }, 1);
+  return count;
+}
+
+bool is_in_upheaval(const engine::Context& context) {
+  return !context.clock_errors()->upheavals.empty();
+}
+
+TEST(TimeSources, AnEchoThatComesAndGoesIsNoAttackEvenBesideAGlitch) {
+  const Flight flight(six_aircraft(), 3, 60);
+  const std::pair<Path, Path> paths = busiest_paths(flight);
+  WallTime glitch_from = flight.start + 45s;
+  const std::vector<TickOrder> orders = flight.ticks([&](FileTick& tick, Network&) {
+    const Duration since = tick.tick.time - flight.start;
+    for (Reception& row : tick.rows) {
+      if (path_of(row) == paths.first && since > 20s && since % 5s < 1s) {
+        row.arrival = row.arrival + 900ns;
+      } else if (path_of(row) == paths.second && tick.tick.time > glitch_from) {
+        row.arrival = row.arrival + 900ns;
+        glitch_from = glitch_from + 5s;
+      }
+    }
+  });
+  EXPECT_EQ(ticks_with(orders, is_in_upheaval), 0);
+  expect_delivered(flight.score(run(orders)), 0.95);
+}
+
+// It is deaf through an attack on others, and then hears one reply in two seconds.
+TEST(TimeSources, AStationThatHearsLittleGetsItsClockBackAfterAnUpheaval) {
+  const Flight flight(six_aircraft() | Settings{{"interference.station_share", 0.25},
+                                                {"interference.spoof_from_s", 15},
+                                                {"interference.spoof_until_s", 18},
+                                                {"interference.step_ns", 2000}},
+                      3, 100);
+  const Path path = busiest_paths(flight).first;
+  WallTime hears_from = flight.start + 60s;
+  const std::vector<TickOrder> orders = flight.ticks([&](FileTick& tick, Network&) {
+    std::erase_if(tick.rows, [&](const Reception& row) {
+      if (path_of(row) == path && tick.tick.time > hears_from) {
+        hears_from = tick.tick.time + 2s;
+        return false;
+      }
+      return row.station == path.second && tick.tick.time > flight.start + 14s;
+    });
+  });
+  EXPECT_GT(ticks_with(orders, is_in_upheaval), 0);
+  EXPECT_GT(ticks_with(orders,
+                       [&](const engine::Context& context) {
+                         return context.tick().time > flight.start + 70s &&
+                                std::ranges::any_of(
+                                    context.health().stations, [&](const auto& station) {
+                                      return station.id == path.second && station.usable;
+                                    });
+                       }),
+            15s / engine::kTickLength);
 }
 
 // That share of the network is jammed, and then spoofed.

@@ -98,11 +98,19 @@ void ClockRegion::upset(std::size_t member, const Spread& by) {
 // summed over the region. An echo drops out of the sum at the station's next reply.
 void ClockRegion::note_jolts(std::span<const Stamp> stamps, const Trial& trial, Address aircraft) {
   const WallTime now = stepped_at_;
+  auto& times = jolters_[aircraft];
+  if (now - times.front() > kJoltCountsFor) {
+    std::shift_right(times.begin(), times.end(), 1);
+    times.front() = now;
+  }
+  // It has done so again and again while the clocks stayed sound, so a second jolt adds nothing.
+  const bool has_a_habit = times.back() > std::max(upheaval_at_, now - kHabitLasts);
   for (std::size_t row = 0; row < stamps.size(); ++row) {
     ClockMember& own = belief_.members[stamps[row].station];
     if (trial.jolted[row] && own.piece && own.source == ClockSource::kGnss &&
         now - own.borne_out_at < kLongSound && now - own.upset_at > kLongSound) {
-      own.jolts = own.jolts > 0 && own.jolted_at > std::max(upheaval_at_, now - kJoltCountsFor)
+      own.jolts = !has_a_habit && own.jolts > 0 &&
+                          own.jolted_at > std::max(upheaval_at_, now - kJoltCountsFor)
                       ? kMostJoltsOfOne
                       : 1;
       own.jolted_at = now;
