@@ -10,7 +10,7 @@ It can now also let each receiver go at its own time, or slew it back. `ClocksTh
 | cause | change | worst 5 s of the 22 hardest runs: mean |
 |---|---|---|
 | The fit was given the replies of the 0.3 s before a region saw the step. They fit no story, so it barred 19 stations. Those then lost all their evidence, and stayed untested until a fit 3 s later. | Replies from 0.8 s before an upheaval to 0.3 s after it are forgotten, and a fit that has begun on them is dropped. | from 91.2 to 96.5% |
-| A clock that had just been measured anew was sampled only every 0.2 s again, with its rate still open by 1,000 ns/s. So it dropped out of use again and again. | It keeps the short gap until its rate is known to 40 ns/s. | 97.9% with the first |
+| A clock that had just been measured anew was sampled only every 0.2 s again, with its rate still open by 1,000 ns/s. So it dropped out of use again and again. | Under a crowd, it keeps the short gap until its rate is known to 40 ns/s. | 97.9% with the first |
 | Every upheaval opened all 64 clocks of a region, though it was known which were astray. | Under a crowd, if a clock that is astray is among those blamed, only such clocks are opened. If others have moved too, the next upheaval blames none of the first, and opens all. | 98.3% with the first, and 98.6% with both |
 
 | kind of ending | maps | worst 5 s before: mean, least | after |
@@ -27,7 +27,8 @@ It can now also let each receiver go at its own time, or slew it back. `ClocksTh
 No run had a wrong report, before or after. The p95 fell by a tenth or more. The 22 hardest runs, on which the changes were chosen, are among these.
 Nor had 150 drags and 80 steps in odd networks (from 900910000 and 900930000), which delivered 0.2 and 0.3 point more. That trial opened only the strays from 9 aircraft on, where 31 are now wanted.
 
-**Tried, and not kept.** Asking that most of the blamed clocks be astray gave 98.4%. Widening only the tracks that use an opened clock gained nothing.
+**Tried, and not kept.** At first the short gap held under any sky, and those campaigns had it so. In draw 900031386 it gave 4.5 points more and one wrong report, with ellipses that held only 90%.
+Asking that most of the blamed clocks be astray gave 98.4%. Widening only the tracks that use an opened clock gained nothing.
 
 **Cost.** With no upheaval, `free-running` has the same bytes and 1.01 times the CPU. `gnss-attack` has 1.04 times, in its fits, which keep their evidence now. Memory is the same.
 
