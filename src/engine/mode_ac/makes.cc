@@ -40,14 +40,37 @@ constexpr float kElsewhereM = 1500;
 constexpr double kLastingSigmaM = 3;
 constexpr std::size_t kMostTrials = 64;
 
-// Calls `visit` with the later stations of each split, and which of `parts` those are. The last
-// part is never among them, since only the difference matters.
+// Calls `visit` with the later stations of each split, which of `parts` those are, and its test.
+// The last part is never among them, since only the difference matters. Each split differs from the
+// one before by one part (a Gray code), so its test follows from that one's.
 template <class Visit>
-void each_split(std::span<const StationMask> parts, Visit visit) {
+void each_split(std::span<const StationMask> parts, const StampEvidence& evidence, Visit visit) {
+  StampEvidence::Square members = StampEvidence::Square::Zero();
+  for (Eigen::Index part = 0; part < std::ssize(parts); ++part) {
+    for (StationMask left = parts[part]; left != 0; left &= left - 1) {
+      members(std::countr_zero(left), part) = 1;
+    }
+  }
+  const auto count = std::ssize(parts);
+  const auto of_parts = members.leftCols(count);
+  StampEvidence::Square visible = StampEvidence::Square::Zero();
+  visible.topLeftCorner(count, count) = of_parts.transpose().lazyProduct(
+      Eigen::Matrix<double, kMostHearings, Eigen::Dynamic, 0, kMostHearings, kMostHearings>(
+          evidence.visible.lazyProduct(of_parts)));
+  const StampEvidence::Column pull = members.transpose().lazyProduct(evidence.pull);
+
   StationMask late = 0;
+  StampEvidence::Column shared = StampEvidence::Column::Zero();  // Of each part with those.
+  double weight = 0;
+  double sum = 0;
   for (std::uint32_t step = 1; 2 * step < std::uint32_t{1} << parts.size(); ++step) {
-    late ^= parts[std::countr_zero(step)];  // A Gray code.
-    visit(late, step ^ step >> 1);
+    const int part = std::countr_zero(step);
+    late ^= parts[part];
+    const double sign = (late & parts[part]) != 0 ? 1 : -1;
+    weight += 2 * sign * shared[part] + visible(part, part);
+    sum += sign * pull[part];
+    shared += sign * visible.col(part);
+    visit(late, step ^ step >> 1, StampEvidence::Test::of(sum, weight));
   }
 }
 
@@ -228,13 +251,14 @@ void Makes::learn(Stations stations, const StampResiduals& residuals, const Plot
   const StampEvidence evidence = evidence_on(stations);
   // For each part, a bit for those that no open split takes from it.
   std::vector<std::uint32_t> together(parts.size(), UINT32_MAX);
-  each_split(parts, [&](StationMask late, std::uint32_t side) {
-    if (!rules_out(evidence.test(late))) {
-      for (std::size_t i = 0; i < parts.size(); ++i) {
-        together[i] &= (side >> i & 1U) != 0 ? side : ~side;
-      }
-    }
-  });
+  each_split(parts, evidence,
+             [&](StationMask /*late*/, std::uint32_t side, const StampEvidence::Test& test) {
+               if (!rules_out(test)) {
+                 for (std::size_t i = 0; i < parts.size(); ++i) {
+                   together[i] &= (side >> i & 1U) != 0 ? side : ~side;
+                 }
+               }
+             });
   bool has_joined = false;
   for (std::size_t i = 1; i < parts.size(); ++i) {
     if (const int first = std::countr_zero(together[i]); std::cmp_less(first, i)) {
@@ -269,13 +293,16 @@ void Makes::add_threats(Stations stations, const StampResiduals& residuals, Off 
   const StampEvidence earlier = evidence_on(stations);
   const StampEvidence all{earlier.visible + residuals.evidence().visible,
                           earlier.pull + residuals.evidence().pull};
+  const bool has_all = std::cmp_equal(std::popcount(residuals.used()), stations.size());
   std::vector<std::pair<double, StationMask>> splits;  // Each by its smaller side.
-  each_split(parts, [&](StationMask late, std::uint32_t /*side*/) {
-    const StationMask early = residuals.used() ^ late;
-    const StationMask fewer = std::popcount(late) < std::popcount(early) ? late : early;
-    const double evidence = Offset(all.test(fewer)).evidence;
-    splits.emplace_back(std::isfinite(evidence) ? evidence : 0, fewer);
-  });
+  each_split(
+      parts, all, [&](StationMask late, std::uint32_t /*side*/, const StampEvidence::Test& test) {
+        const StationMask early = residuals.used() ^ late;
+        const StationMask fewer = std::popcount(late) < std::popcount(early) ? late : early;
+        // Either side has the same test, unless a third part was left out.
+        const double evidence = Offset(fewer == late || has_all ? test : all.test(fewer)).evidence;
+        splits.emplace_back(std::isfinite(evidence) ? evidence : 0, fewer);
+      });
   if (splits.empty()) {
     return;
   }

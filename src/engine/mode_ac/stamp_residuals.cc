@@ -83,8 +83,6 @@ void StampEvidence::allow_for(Eigen::Index station, double sigma_m) {
 }
 
 StampEvidence::Test StampEvidence::test(StationMask late) const {
-  constexpr double kLeastWeight = 1e-11;
-
   double weight = 0;
   double sum = 0;
   for (; late != 0; late &= late - 1) {
@@ -95,8 +93,7 @@ StampEvidence::Test StampEvidence::test(StationMask late) const {
       weight += 2 * visible(std::countr_zero(others), row);
     }
   }
-  weight = std::max(weight, kLeastWeight);
-  return {sum / weight, weight};
+  return Test::of(sum, weight);
 }
 
 }  // namespace wam::engine

@@ -20,6 +20,11 @@ struct StampEvidence {
   struct Test {
     double late_m = 0;
     double weight = 0;  // Per square metre. It is next to 0 if that offset would only move the fix.
+
+    [[nodiscard]] static Test of(double pull, double weight) {
+      constexpr double kLeastWeight = 1e-11;
+      return {pull / std::max(weight, kLeastWeight), std::max(weight, kLeastWeight)};
+    }
   };
   using Square = Eigen::Matrix<double, kMostHearings, kMostHearings>;
   using Column = Eigen::Matrix<double, kMostHearings, 1>;

@@ -52,6 +52,7 @@ class Ledger {
 
   // Takes in a report that was published, with its seq and track number, by any version's rules.
   void follow(const Report& report);
+  void prefetch(const Target& target) const { entries_.prefetch(target); }  // For admit().
 
   // Does nothing unless `target` has a live track.
   void end(const Target& target, WallTime now, std::vector<TrackEnd>& ended);

@@ -212,6 +212,11 @@ Publication Publisher::step(const Context& context, std::span<const LaneOutput> 
     state.fill_gaps(output, context, publication);
   }
   for (const LaneOutput& output : lanes) {
+    for (const Report& report : output.mode_s.reports) {
+      state.ledger.prefetch(report.target);
+    }
+  }
+  for (const LaneOutput& output : lanes) {
     state.publish_mode_s(output.mode_s, publication);
   }
   for (std::size_t tile = 0; tile < tiles.size(); ++tile) {

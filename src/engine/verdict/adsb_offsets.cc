@@ -1,8 +1,10 @@
 #include "engine/verdict/adsb_offsets.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "geo/geodesy.h"
+#include "geo/maths.h"
 
 namespace wam::engine {
 namespace {
@@ -19,13 +21,15 @@ void AdsbOffsets::Aircraft::compare() {
   if (std::chrono::abs(claimed.time - ours.time) > kLongestApart) {
     return;
   }
-  const auto ground_of = [](const Place& place) {
-    return to_ecef({place.lat_e6 * 1e-6, place.lon_e6 * 1e-6, 0});
-  };
-  const Ecef ours_m = ground_of(ours);
+  // They matter only within some hundreds of metres of each other, where a sphere is 1 m out.
+  constexpr double kMetresPerE6 = 1e-6 * maths::kRadiansPerDegree * kMeanEarthRadiusM;
+  constexpr double kCircleE6 = 360e6;
+  const Eigen::Vector2d apart_e6(std::remainder(1.0 * claimed.lon_e6 - ours.lon_e6, kCircleE6) *
+                                     maths::cos(1e-6 * maths::kRadiansPerDegree * ours.lat_e6),
+                                 claimed.lat_e6 - ours.lat_e6);
   const Eigen::Vector2d m_per_s(0.01 * velocity.east_cm_per_s, 0.01 * velocity.north_cm_per_s);
-  const Eigen::Vector2d miss_m = (east_north_up(ours_m) * (ground_of(claimed) - ours_m)).head<2>() -
-                                 m_per_s * to_seconds(claimed.time - ours.time);
+  const Eigen::Vector2d miss_m =
+      kMetresPerE6 * apart_e6 - m_per_s * to_seconds(claimed.time - ours.time);
   const double lag_s =
       std::clamp(-miss_m.dot(m_per_s) / std::max(1.0, m_per_s.squaredNorm()), 0.0, kHonestLagS);
   offset_at =
@@ -33,6 +37,12 @@ void AdsbOffsets::Aircraft::compare() {
 }
 
 void AdsbOffsets::add(const Publication& publication) {
+  for (const AdsbReport& claim : publication.adsb) {
+    aircraft_.prefetch({.id = claim.address});
+  }
+  for (const Report& report : publication.reports) {
+    aircraft_.prefetch(report.target);
+  }
   for (const AdsbReport& claim : publication.adsb) {
     if (!claim.shared_address) {
       Aircraft& aircraft = aircraft_.find_or_add({.id = claim.address});

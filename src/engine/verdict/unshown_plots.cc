@@ -49,6 +49,9 @@ class Vicinities {
 
 void UnshownPlots::add(std::span<const LaneOutput> lanes, const Publication& publication) {
   for (const Report& report : publication.reports) {
+    shown_.prefetch(report.target);
+  }
+  for (const Report& report : publication.reports) {
     shown_.find_or_add(report.target) = {report.target, publication.tick.time,
                                          ground_of(report).cast<float>()};
   }

@@ -399,13 +399,21 @@ void CodeFilter::add(Candidates& candidates, const Hypothesis& hypothesis) {
   }
 }
 
-void CodeFilter::keep_likeliest(Candidates& next) {
-  std::ranges::stable_sort(next, std::greater{}, [&](const auto& one) { return posterior(one); });
-  next.resize(std::min(next.size(), kMostHypotheses));
-  while (posterior(next.back()) < kLeastWeight * posterior(next.front())) {
-    next.pop_back();
+void CodeFilter::keep_likeliest(const Candidates& next) {
+  boost::container::static_vector<std::pair<double, std::size_t>, Candidates::static_capacity>
+      ranked;
+  for (const Hypothesis& one : next) {
+    ranked.emplace_back(-posterior(one), ranked.size());
   }
-  hypotheses_.assign(next.begin(), next.end());
+  std::ranges::sort(ranked);
+  hypotheses_.clear();
+  for (const auto& [less_posterior, row] : ranked) {
+    if (hypotheses_.size() == kMostHypotheses ||
+        less_posterior > kLeastWeight * ranked.front().first) {
+      break;
+    }
+    hypotheses_.push_back(next[row]);
+  }
   normalize();
 }
 

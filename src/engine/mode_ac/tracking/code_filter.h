@@ -116,7 +116,7 @@ class CodeFilter {
   [[nodiscard]] double posterior(const Hypothesis& hypothesis) const {
     return hypothesis.weight * timing_factor(hypothesis);
   }
-  void keep_likeliest(Candidates& next);
+  void keep_likeliest(const Candidates& next);
   void note_mirror();
   void normalize();
 
