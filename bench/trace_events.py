@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-STAGES = ("calibrated", "calibrator_saved", "lanes", "tiles", "publisher")
+STAGES = ("calibrated", "calibrator_learned", "calibrator_saved", "lanes", "tiles", "publisher")
 
 Event = tuple[int, ...]  # The time in microseconds, and the values.
 
@@ -204,6 +204,7 @@ class Cluster:
             wanted = [(stage, of - 1), ("calibrated", of)]
             if stage == "calibrated":
                 wanted = [(stage, of - 1), ("calibrator_saved", of - 1), ("settled", of)]
+                wanted.append(("calibrator_learned", of - 1))
             elif stage == "publisher":
                 wanted.append(("calibrator_saved", of))
             causes = [

@@ -222,7 +222,7 @@ def print_units(cluster: Cluster, begin: int, end: int) -> None:
         for name, part in (("all lanes", means[:96]), ("all tiles", means[96:]))
         if means
     ]
-    for name in ("calibrator", "publisher", "calibrator_saved"):
+    for name in ("calibrator", "publisher", "calibrator_learned", "calibrator_saved"):
         times = [event[2] / 1e3 for node in nodes for event in node.between(name, begin, end)] or [
             0
         ]

@@ -7,6 +7,7 @@
 
 #include "audit.h"
 #include "cluster/compute/checkpoints.h"
+#include "engine/calibration/calibrator.h"
 #include "engine/tiles/tiling.h"
 #include "process.h"
 #include "recording/history/replay.h"
@@ -62,6 +63,23 @@ TEST(FailedJob, OnTwoNodesInOneTickOustsNoOtherAndReplayAgrees) {
     }
     expect_reports_past(world, tick, 1s);
   }
+}
+
+// It learns from a tick while that is being published, so only the next can be skipped.
+TEST(FailedJob, OfAVastNetworksCalibratorIsSkippedInTheNextTick) {
+  World world(1, 3, engine::kMostToLearnAtOnce);
+  const Outsiders outsiders{world};
+  world.timeline.run_for(3s);
+  const engine::TickNumber tick = world.witness.last_tick() + 10;
+  world.engine_faults.push_back({tick, recording::kCalibratorStage});
+  ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() >= tick; }, 2s));
+  EXPECT_LE(world.witness.ticks().at(tick).at - world.witness.ticks().at(tick - 1).at, 200ms);
+  ASSERT_TRUE(world.timeline.run_until(
+      [&] { return world.witness.last_tick() > cluster::kCheckpointTicks + 20; }, 20s));
+  EXPECT_GT(world.process(1)->node().status().counters["engine_failures"], 0U);
+  world.machines.at(2)->kill();
+  world.machines.at(2)->start();
+  expect_reports_past(world, world.witness.last_tick(), 5s);
 }
 
 // The next step of the publisher fails on two nodes. They have gone back, so it has been published.

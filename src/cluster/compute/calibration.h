@@ -55,6 +55,7 @@ class Calibration : public std::enable_shared_from_this<Calibration> {
     std::vector<SharedBytes> blocks;
     bool skips = false;
     bool saves = false;
+    bool next_skips = false;  // So what this tick would teach is of no use, and may be a crash.
   };
 
   Calibration(Jobs& jobs, FitExchange& fits, const SavedState& start, UnitHook after_save);
@@ -71,7 +72,7 @@ class Calibration : public std::enable_shared_from_this<Calibration> {
  private:
   struct Stage;
 
-  void copy(TickNumber tick);
+  void finish(const engine::Tick& tick, bool saves);
 
   Jobs& jobs_;
   FitExchange& fits_;

@@ -16,6 +16,10 @@ namespace wam::engine {
 
 class Context;
 
+// With more, a tick's context is what the ticks before have taught, so that no report waits for the
+// learning. It takes most of a tick there.
+constexpr std::size_t kMostToLearnAtOnce = 2000;
+
 class Calibrator {
  public:
   Calibrator();
@@ -31,7 +35,10 @@ class Calibrator {
                                                     Duration fit_overtime = {},
                                                     Duration oldest_report = kOldestReport,
                                                     const ForEach& for_each = one_by_one);
-  // Those that are under way after the last step. The caller should have them made meanwhile.
+  [[nodiscard]] bool has_yet_to_learn() const;
+  // From the last step's input. Otherwise the next step, copy or save does, to the same effect.
+  void learn(const ForEach& for_each = one_by_one) const;
+  // Those that are under way after what it has learned. The caller should have them made meanwhile.
   [[nodiscard]] FitJobs fits() const;
 
   // It shares only what never changes, so another thread may save it while this one goes on.

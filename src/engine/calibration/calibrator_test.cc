@@ -282,6 +282,26 @@ TEST(Calibrator, WildTimesBreakNothing) {
   EXPECT_LT(grid.utc_error(20), 2ms);
 }
 
+TEST(Calibrator, AVastNetworkLearnsAfterItsContextToTheSameEffectWheneverThatIs) {
+  GridNetwork grid({.columns = 46, .rows = 44, .replies_per_tick = 8});
+  Calibrator eager;
+  int late = 0;
+  grid.on_tick = [&](const Tick& tick, const auto& network, const CommonInput& input) {
+    if (tick.number == 30) {
+      eager = Calibrator::load(eager.save()).value();
+    }
+    const auto context = eager.step(tick, network, input);
+    late += eager.has_yet_to_learn() ? 1 : 0;
+    eager.learn();
+    EXPECT_EQ(context->clocks().refuses(300), grid.context->clocks().refuses(300));
+    EXPECT_EQ(context->now(), grid.context->now());
+  };
+  grid.run(60 * kTickLength);
+  EXPECT_EQ(late, 59);
+  EXPECT_FALSE(grid.context->clocks().refuses(300));
+  EXPECT_TRUE(eager.save() == grid.calibrator.save());
+}
+
 TEST(Calibrator, ALargeNetworkIsTheSameOnManyThreadsAndItsCopyStaysAsItWas) {
   const ForEach all_at_once = [](std::size_t count, const auto& job) {
     std::vector<std::jthread> threads;
