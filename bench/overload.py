@@ -23,6 +23,7 @@ import harness
 from live_cluster import LEAD_NS, count_unreplayed
 from local_cluster import LocalCluster, Meter, start, stop
 
+TAPE_START_NS = 1_700_000_000 * 10**9
 BEFORE_S = 15
 AFTER_S = 10
 SLICE_S = 0.02
@@ -57,25 +58,31 @@ def cores_in(meters: list[Meter]) -> float:
     return sum(use.cpu_s for meter in meters for use in meter.use.values()) / len(meters)
 
 
+def make_tape(options: argparse.Namespace, tape: Path) -> None:
+    """Flying a large network live takes more cores than the cluster does."""
+    if not tape.exists():
+        seconds = BEFORE_S + options.seconds + AFTER_S
+        sim = (options.judge, "sim", options.scenario, "--seed", options.seed, "--seconds", seconds)
+        harness.run(*sim, "--start-ns", TAPE_START_NS, "--out", tape, "--tape")
+
+
 def fly(
-    options: argparse.Namespace, folder: Path, cluster: LocalCluster
+    options: argparse.Namespace, folder: Path, tape: Path, cluster: LocalCluster
 ) -> tuple[int, list[Meter], float]:
     """Returns when the run began, what the cluster used in each second, and when all was saved."""
-    log, run = folder / "clients.log", folder / "run"
-    sim = (options.judge, "sim", options.scenario, "--seed", options.seed, "--seconds")
+    log = folder / "clients.log"
     seconds = BEFORE_S + options.seconds + AFTER_S
     meters = []
-    harness.run(*sim, 0, "--out", run)
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(cluster.stop)
-        cluster.up(run, options.base_port)
+        cluster.up(tape, options.base_port)
         to_cluster = ("--cluster", cluster.file)
         feed = start(options.wam, "feed", *to_cluster, log=log, out=folder / "feed.jsonl")
         cleanup.callback(stop, feed)
         start_ns = time.time_ns() + LEAD_NS
-        flight = (*sim, seconds, "--start-ns", start_ns)
+        play = (options.judge, "play", tape, "--tape", f"--shift-ns={start_ns - TAPE_START_NS}")
         more = ["--connections-per-station"] if options.connections_per_station else []
-        stations = start(*flight, *to_cluster, *more, log=log)
+        stations = start(*play, *to_cluster, *more, log=log)
         cleanup.callback(stop, stations)
         for second in range(seconds):
             meters.append(Meter(cluster))
@@ -91,17 +98,16 @@ def fly(
                     threading.Thread(target=starve, args=how).start()
         harness.progress("waiting until every reception is acknowledged")
         if stations.wait() != 0:
-            harness.fail(f"wam sim exited with {stations.returncode}:\n{log.read_text()}")
+            harness.fail(f"wam play exited with {stations.returncode}:\n{log.read_text()}")
         saved_s = time.time() - start_ns / 1e9
         time.sleep(1.5)  # The last reports' deadline.
-    harness.run(*flight, "--out", run, "--no-receptions")
     return start_ns, meters, saved_s
 
 
 def print_seconds(feed: Path, start_ns: int, meters: list[Meter]) -> bool:
     """Returns whether there was a long silence, a node too large or a slow recovery."""
     ages_ms = defaultdict(list)
-    received_ms = set()
+    received_ms = {start_ns // 10**6 + 1000 * second for second in (BEFORE_S - 1, len(meters))}
     with feed.open() as lines:
         for report in map(json.loads, lines):
             second = (report["received_ns"] - start_ns) // 10**9
@@ -137,15 +143,19 @@ def main() -> int:
     parser = harness.cluster_parser(__doc__, seconds=20, scenario="dense-radio")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--times", type=float, default=3, help="the load over the capacity")
-    parser.add_argument("--connections-per-station", action="store_true", help="for wam sim")
+    parser.add_argument("--connections-per-station", action="store_true", help="for wam play")
+    parser.add_argument("--tape", type=Path, help="a folder that keeps the traffic for like runs")
     parser.add_argument("--no-replay", action="store_true", help="do not compare it with the feed")
     options = parser.parse_args()
     with harness.keepable_folder(options) as folder:
         cluster = LocalCluster(options.wam, folder / "data", nodes=options.nodes)
-        start_ns, meters, saved_s = fly(options, folder, cluster)
+        tape = options.tape or folder / "run"
+        make_tape(options, tape)
+        start_ns, meters, saved_s = fly(options, folder, tape, cluster)
         failed = print_seconds(folder / "feed.jsonl", start_ns, meters)
         print(f"every reception was saved {saved_s - len(meters):.0f} s after the last")
-        figures = harness.score(options.judge, folder / "run", folder / "feed.jsonl")
+        shift = f"--shift-ns={start_ns - TAPE_START_NS}"
+        figures = harness.score(options.judge, tape, folder / "feed.jsonl", shift)
         harness.print_score(figures)
         if not options.no_replay:
             unreplayed = count_unreplayed(options.wam, folder, list(cluster.folders.values()))
