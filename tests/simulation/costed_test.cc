@@ -25,8 +25,8 @@ struct Stretch {
 
 class Nation {
  public:
-  Nation(int seed, int nodes, double slowness)
-      : world(seed, nodes, kCrowdStations), cores(world, slowness, 2) {
+  Nation(int seed, int nodes, double slowness, double spread = 2)
+      : world(seed, nodes, kCrowdStations), cores(world, slowness, spread) {
     world.timeline.run_for(kStart);
     outsiders.agents.emplace_back(world, std::set{kFirstCrowdStation});
   }
@@ -102,6 +102,21 @@ TEST_P(CostedNation, OnThreeMachinesShedsButGoesOnThroughALoss) {
   EXPECT_GE(shedding.share, 0.25);
   EXPECT_LE(to_ms(shedding.longest_silence), 1500);
   EXPECT_LE(to_ms(nation.between(20s, 24s).longest_wait), 750);
+}
+
+TEST_P(CostedNation, SavesWhatItLacksTheCoresToComputeAndABacklogToo) {
+  Nation nation(GetParam(), 3, 1.5, 1);
+  nation.run_until(14s);
+  nation.world.process(1)->life()->pause();
+  nation.run_until(20s);
+  Agent& late = nation.outsiders.agents.front();
+  late.add_backlog(10min, 1s);
+  nation.run_until(36s);
+  const Stretch overloaded = nation.between(20s, 35s);
+  EXPECT_GT(overloaded.ticks_that_put_off, 100);
+  EXPECT_GE(overloaded.share, 0.6);
+  EXPECT_TRUE(nation.outsiders.agents.back().is_saved_through(kStart + 35s));
+  EXPECT_TRUE(late.is_saved_through(kStart + 35s));
 }
 
 TEST_P(CostedNation, RecoversWithin5sFromHalfTheCoresThatItNeedsAndSavesTheBacklog) {

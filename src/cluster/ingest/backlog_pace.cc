@@ -36,6 +36,7 @@ constexpr double kLeastPartOfFresh = 0.1;
 
 // Factors for each tick. The longer the pace meets no limit, the likelier it is that its last fall
 // had another cause, such as a checkpoint.
+constexpr double kFall = 0.6;  // At a standing queue.
 constexpr double kQuickRise = 1.04;
 constexpr double kIdleRise = 1.1;
 constexpr int kQuickAfterTicks = 2 * kTicksPerSecond;
@@ -70,12 +71,16 @@ double BacklogPace::share_of_a_first_queue(Duration delay) const {
   return to_seconds(delay - calm) / to_seconds(std::max(kFirstQueue, calm / 2));
 }
 
+double BacklogPace::least_per_tick() const {
+  return std::max(kLeastPartOfFresh * fresh_per_tick_, 1.0);
+}
+
 void BacklogPace::on_tick(const Signs& signs) {
   const auto steps = signs.length / engine::kTickLength;
   double allowed = 0;
   for (int i = 0; i < steps; ++i) {
     step(signs, static_cast<double>(signs.fresh) / static_cast<double>(steps));
-    allowed += stopped_ ? 0 : per_tick_;
+    allowed += signs.stop ? 0 : stopped_ ? least_per_tick() : per_tick_;
   }
   credit_ = std::min(credit_, 0.0) + allowed;
 }
@@ -84,13 +89,13 @@ void BacklogPace::step(const Signs& signs, double fresh) {
   fresh_per_tick_ = std::lerp(fresh_per_tick_, fresh, 1.0 / kTicksPerSecond);
   most_fresh_per_tick_ = std::max(most_fresh_per_tick_, fresh_per_tick_);
   const bool stands = signs.delay && queue_stands(*signs.delay);
-  const bool crowded = (stands && signs.has_block_on_the_way) || signs.stop;
+  const bool crowded = (stands && signs.has_block_on_the_way) || signs.stop || signs.only_the_least;
   const double stir = signs.delay ? share_of_a_first_queue(*signs.delay) : 0;
   ticks_since_fall_ = std::min(ticks_since_fall_ + 1, kQuickAfterTicks);
   if (stopped_) {
-    ticks_since_fall_ = 0;  // While nothing is taken, the delay says nothing of the pace.
+    ticks_since_fall_ = 0;  // While it is not used, the delay says nothing of the pace.
   } else if (crowded && ticks_since_fall_ >= kHoldTicks) {
-    per_tick_ /= 2;
+    per_tick_ *= kFall;
     ticks_since_fall_ = 0;
   } else if (may_take()) {
     per_tick_ *= kFading;
@@ -102,8 +107,8 @@ void BacklogPace::step(const Signs& signs, double fresh) {
                            static_cast<double>(ticks_since_fall_) / kQuickAfterTicks *
                                std::min(1 + kJitter - stir, 1.0));
   }
-  stopped_ = signs.stop;
-  const double least = std::max(kLeastPartOfFresh * fresh_per_tick_, 1.0);
+  stopped_ = signs.stop || signs.only_the_least;
+  const double least = least_per_tick();
   per_tick_ = std::min(std::max(per_tick_, least), std::max(kMostPerTick, most_fresh_per_tick_));
   if (stopped_ || per_tick_ >= kNearTheLeast * least) {
     ticks_held_down_ = 0;

@@ -20,7 +20,8 @@ class BacklogPace {
     std::optional<Duration> delay;
     bool has_block_on_the_way = false;  // Otherwise that may be out of date.
     bool idle = false;                  // This node's processors are.
-    bool stop = false;                  // Something is slow already.
+    bool only_the_least = false;        // Fresh traffic could use all that there is.
+    bool stop = false;                  // Even that would be too much.
   };
 
   void on_tick(const Signs& signs);
@@ -30,6 +31,7 @@ class BacklogPace {
 
  private:
   [[nodiscard]] double share_of_a_first_queue(Duration delay) const;
+  [[nodiscard]] double least_per_tick() const;
   // These two go by steps of engine::kTickLength.
   [[nodiscard]] bool queue_stands(Duration delay);
   void step(const Signs& signs, double fresh);

@@ -18,6 +18,7 @@ class Pacer {
   void on_offer(ClientId client) { tell(*told_.try_emplace(client, kAssumed).first); }
   void on_closed(ClientId client) { told_.erase(client); }
 
+  [[nodiscard]] Duration period() const { return period_; }
   void set_period(Duration period) { set(period_, period); }
   void set_relief(int share_pct) { set(relief_pct_, share_pct); }  // Of the agents.
 
