@@ -13,6 +13,8 @@ constexpr int kBusyPct = 50;
 constexpr int kStarvedPct = 45;
 // One pause, however long, is not starvation.
 constexpr Duration kLatestCounted = 100ms;
+// Or a node that is woken only once in that time would never have waited more.
+constexpr std::size_t kFewestReadings = 4;
 
 }  // namespace
 
@@ -27,7 +29,7 @@ void LoadMeter::on_woken(SteadyTime now, SteadyTime due) {
     reading.kept_waiting = last.kept_waiting + counted(now - due - (reading.used - last.used));
   }
   readings_.push_back(reading);
-  while (readings_.size() > 1 && now - readings_[1].at >= kLastMoments) {
+  while (readings_.size() > kFewestReadings && now - readings_[1].at >= kLastMoments) {
     readings_.pop_front();
   }
 }
