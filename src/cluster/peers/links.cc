@@ -61,10 +61,18 @@ LinkNews Links::news(SteadyTime now) {
 
 void Links::on_arrival(NodeId from, SteadyTime sent, SteadyTime now) {
   if (const auto link = links_.find(from); link != links_.end()) {
-    link->second.latest = now - sent;
-    if (now - sent - std::ranges::min(link->second.least) > kLongestHarmlessQueue / 4) {
+    const Duration least = std::ranges::min(link->second.least);
+    const Duration queue = std::min(now - sent - least, now - held_up_until_);
+    link->second.latest = least + queue;
+    if (queue > kLongestHarmlessQueue / 4) {
       loaded_until_ = now + kLoadedFor;
     }
+  }
+}
+
+void Links::on_running(SteadyTime now, bool is_starved) {
+  if (now - std::exchange(ran_at_, now).value_or(now) > kLongestHarmlessQueue || is_starved) {
+    held_up_until_ = now;
   }
 }
 

@@ -32,6 +32,9 @@ class Links {
                SteadyTime now);
   [[nodiscard]] LinkNews news(SteadyTime now);
   void on_arrival(NodeId from, SteadyTime sent, SteadyTime now);  // Of any live message.
+  // Call it before that, and every few ms. What comes while this node stands still, or is starved,
+  // waits for the node and not for a link.
+  void on_running(SteadyTime now, bool is_starved);
   void on_queued(NodeId from, const QueuedLinks& queued, SteadyTime now);
   [[nodiscard]] std::optional<QueuedLinks> queued(SteadyTime now) const;
   // Call it often. `in_reach` are the other nodes that are responsive. `others` is how many
@@ -65,6 +68,8 @@ class Links {
   std::map<NodeId, Link> links_;
   std::map<NodeId, SteadyTime> choked_at_;  // By sender, this node included.
   NodeId echoed_ = 0;
+  std::optional<SteadyTime> ran_at_;
+  SteadyTime held_up_until_;
   std::size_t in_reach_ = 0;
   SteadyTime reach_in_doubt_until_;
   bool full_ = false;

@@ -86,6 +86,19 @@ TEST_F(ThreeNodes, OneSenderIsEnoughToShowThatLinksAreStillFull) {
   }
 }
 
+TEST(Links, WhatHasWaitedForTheReceiverWasInNoQueue) {
+  const SteadyTime sent = SteadyTime{} + 1h;
+  for (const bool stood_still : {true, false}) {
+    Links links;
+    links.on_news(2, 2, {sent}, 1, sent);
+    for (Duration at{}; at <= 100ms; at += stood_still ? 100ms : 10ms) {
+      links.on_running(sent + at, false);
+    }
+    links.on_arrival(2, sent, sent + 100ms);
+    EXPECT_EQ(links.queued(sent + 100ms).has_value(), !stood_still);
+  }
+}
+
 // Node 1 hears only node 2, which hears both others.
 TEST(Links, OnePeersQueueCountsOnceTheReachHasSettled) {
   const std::vector<NodeId> in_reach{2};

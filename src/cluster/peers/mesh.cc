@@ -107,6 +107,7 @@ void Mesh::review_links() {
       to_voters.push_back(links_.round_trip(other.id()));
     }
   }
+  links_.on_running(now(), mine().load.may_be_starved);
   links_.review({in_reach.data(), in_reach.size()}, std::max(in_reach.size(), most_heard), now());
   std::ranges::sort(to_voters);
   if (to_voters.size() >= quorum()) {
@@ -138,8 +139,7 @@ void Mesh::beat(Duration within) {
   }
   note_news(self(), news);
   send(others(), news);
-  // On a starved node it is not the links that make messages wait.
-  if (const auto queued = links_.queued(now()); queued && !news.load.may_be_starved) {
+  if (const auto queued = links_.queued(now())) {
     send(others(), *queued, Channel::kBulk);
   }
   send_settings_to_absent();
