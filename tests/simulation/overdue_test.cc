@@ -65,6 +65,45 @@ TEST_P(AStall, OfEveryNodeGivesNoLateReport) {
   EXPECT_GT(overdue, 0U);
 }
 
+// The first node has the others' results 20 ms before they have each other's.
+void let_the_first_begin_first(World& world) {
+  for (const NodeId from : {1, 2, 3}) {
+    for (const NodeId to : {2, 3}) {
+      world.wires.path(from, to).extra_delay = from == to ? 0ms : 20ms;
+    }
+  }
+  world.timeline.run_for(2s);
+}
+
+TEST(APauseOfTwoPublishers, GivesNoLateReportOfATickThatTheThirdHasBegun) {
+  const int seeds = kSeeksRareSeeds ? 8 : 1;
+  int with_a_ruling = 0;
+  for (int seed = 1; seed <= seeds; ++seed) {
+    SCOPED_TRACE(seed);
+    Stall twin(seed, 3);
+    let_the_first_begin_first(twin.world);
+    const std::uint64_t reports = twin.world.witness.reports();
+    while (twin.world.witness.reports() == reports) {
+      twin.world.timeline.run_for(1ms);
+    }
+
+    Stall stall(seed, 3);
+    World& world = stall.world;
+    let_the_first_begin_first(world);
+    world.timeline.run_for(twin.world.timeline.now() - 12ms - world.timeline.now());
+    for (const NodeId node : {2, 3}) {
+      const std::shared_ptr<Life> life = world.process(node)->life();
+      life->pause();
+      world.timeline.after(1600ms, [life] { life->resume(); });
+    }
+    world.timeline.run_for(6s);
+    EXPECT_LE(to_ms(service_between(world, 3s, world.timeline.now()).oldest), 1500);
+    with_a_ruling += stall.overdue_ticks() > 0 ? 1 : 0;
+    stall.expect_reports_and_a_sound_history();
+  }
+  EXPECT_GT(with_a_ruling, seeds / 2);
+}
+
 TEST(AShortStall, CostsNoReport) {
   for (int seed = 1; seed <= 3; ++seed) {
     Stall stall(seed, 3);

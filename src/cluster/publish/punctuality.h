@@ -28,13 +28,23 @@ class Punctuality {
                            const std::function<std::optional<WallTime>()>& oldest_report);
 
  private:
+  void follow_time();
+  [[nodiscard]] WallTime tick_time() const;
   [[nodiscard]] bool may_be_ruled_on(const recording::Cut& cut) const;
   [[nodiscard]] bool is_worth_holding(const recording::Cut& cut) const;
+  void join_a_long_hold();
   void hold(TickNumber tick);
 
   Mesh& mesh_;
   EngineNews& news_;
   const CutLog& log_;
+  // The last reading of tick time that had not fallen back.
+  struct {
+    WallTime time;
+    SteadyTime at;
+    TickNumber rising_since = 0;
+    std::optional<SteadyTime> fell_at;
+  } sound_;
   TickNumber earlier_holds_until_ = ~TickNumber{0};  // Those that it made before it last started.
   std::optional<TickNumber> holds_from_;  // It may have begun earlier ticks before it last started.
   TickNumber cuts_in_vain_ = 0;           // For this tick, while another held too.
