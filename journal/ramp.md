@@ -65,17 +65,18 @@ One copy of the engine on 22 s of `nation-attacked`, seed 11, thinned as gateway
 | nothing for 2.5 s, whole at 7.5 s, no surplus until 8.5 s, as before | **99.03**, 91.4 | 2.0 |
 | the same, with the surplus | 99.02, 91.5 | 1.9 |
 | nothing for 2 s, whole at 4.5 s with no surplus | 99.18, 92.7 | 2.9 |
-| the same, with the surplus | 99.25, 93.4 | 2.8 |
-| 4% for 2 s, whole at 3.6 s (about what was kept) | **99.25**, 93.4 | 5.6 |
+| the same, with the surplus (kept) | **99.25**, 93.4 | 2.8 |
+| 4% for 2 s, whole at 3.6 s | 99.25, 93.4 | 5.6 |
 | 4% for 1.5 s, whole at 3.1 s | 99.19, 92.8 | 4.8 |
 | no head start, whole at 1.6 s | 99.20, 92.9 | 7.7 |
 | no head start, whole at 3 s | 99.26, 93.5 | 6.3 |
 
-So being whole by 4 s wins back nearly all that the ramp cost, and nothing before the first fit, at 2 s, is of use. Deleting the ramp would gain no more, and would leave slow machines a burst that only shedding ends.
+So being whole by 4.5 s wins back nearly all that the ramp cost, and nothing before the first fit, at 2 s, is of use. Deleting the ramp would gain no more, and would leave slow machines a burst that only shedding ends.
 
-- The share now also grows in proportion to itself while no queue stands. With a queue it rises by the clock, as before, unless the rule for overload holds it lower.
-- The ramp no longer sheds the surplus, or whole ticks, of its own accord, so the verdict has no `overloaded` unless there is one.
-- **Two exceptions came back.** Without them, the costed nation's first ticks waited up to 745 ms. The two ticks that were filled before the gateways knew are shed, and so is the head start while a queue stands.
+- The share now rises twice as fast while no queue stands. With a queue it rises as before, unless the rule for overload holds it lower.
+- The ramp no longer sheds the surplus of its own accord, and the verdict does not count its head start as an overload.
+- **My first form overshot.** It computed the 4% of the head start, and let the share grow in proportion to itself, as a congestion window does. On six separate machines all were short of processors at 4 to 5 s, the share fell back to 4%, and a report was 1,126 ms old.
+  Tiles pay for new aircraft a second or two after they are let in, so the queue shows too late for such growth. The table had said so: the same delivery, at twice the cost.
 - Whether a cut put traffic off only for the ramp was judged by a margin of ten points, which took every overload at the least share for a ramp. It is now noted as the cut is seen.
 
 The change shifted the seeds of `AThirdCopyShortOfCores`, and one had 1.64 s of silence. So had one of 30 new seeds. The lagging node had just begun a job of eight old ticks, and its rescue waited behind that.

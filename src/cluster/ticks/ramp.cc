@@ -11,9 +11,9 @@ namespace {
 // Of the stations that are heard. The clocks are ready after 2 s, as the first fit is.
 constexpr double kRisePerS = 0.2;
 constexpr double kTimedEnough = 0.4;
-// While there is room, the share also grows by so many times itself, and is whole 2 s later. It
-// gains about a fifth before a queue shows.
-constexpr double kGrowthPerS = 1;
+// So much more while there is room, and the share is then whole at 4.5 s. Tiles pay for new
+// aircraft a second or two after they are let in, so a quicker rise would overshoot.
+constexpr double kFurtherRisePerS = 0.2;
 // A track outlives its last reply by some seconds.
 constexpr double kFallPerS = 0.1;
 // Half of the replies keep nearly every track up, and so the other half then brings no burst.
@@ -52,15 +52,14 @@ bool has_clocks(const Warmth& warmth, double stations) {
   return warmth.timed >= kTimedEnough * stations;
 }
 
-int share_pct_for(const Warmth& warmth, std::size_t stations, double growth = 0) {
+int share_pct_for(const Warmth& warmth, std::size_t stations, double further = 0) {
+  constexpr double kFloatsError = 0.001;
   const auto heard = static_cast<double>(stations);
   if (stations <= kMostStationsOfASmallNetwork) {
     return 100;
   }
-  return has_clocks(warmth, heard)
-             ? std::clamp(static_cast<int>(100 * (1 + growth) * warmth.tracked / heard),
-                          kLeastSharePct, 100)
-             : kLeastSharePct;
+  const auto share_pct = static_cast<int>(100 * (warmth.tracked / heard + further) + kFloatsError);
+  return has_clocks(warmth, heard) ? std::clamp(share_pct, kLeastSharePct, 100) : kLeastSharePct;
 }
 
 }  // namespace
@@ -94,13 +93,12 @@ Warmth warmth_after(const Warmth& before, const recording::Cut& cut, std::size_t
 void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations, bool has_room) {
   engine::Tick& tick = cut.tick;
   const Warmth ready = as_it_begins(before, cut, static_cast<double>(stations));
-  const double growth = has_room ? kGrowthPerS * to_seconds(tick.time - ready.time) : 0;
-  if (const int share_pct = share_pct_for(ready, stations, growth); share_pct < 100) {
+  const double further = has_room ? kFurtherRisePerS * to_seconds(tick.time - ready.time) : 0;
+  if (const int share_pct = share_pct_for(ready, stations, further); share_pct < 100) {
     tick.put_off_pct = std::max(tick.put_off_pct, static_cast<std::uint8_t>(100 - share_pct));
     // Until the clocks are ready, only stations that stayed could give reports.
-    const bool is_burden =
-        tick.number <= ready.last_whole + kTicksToReachGateways || (!ready.serves && !has_room);
-    if (is_burden && !has_clocks(ready, static_cast<double>(stations))) {
+    const bool goes_on = ready.serves && tick.number > ready.last_whole + kTicksToReachGateways;
+    if (!goes_on && !has_clocks(ready, static_cast<double>(stations))) {
       tick.shedding = engine::Shedding::kReports;
     }
   }

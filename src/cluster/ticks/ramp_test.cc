@@ -13,7 +13,6 @@ class Ramp : public testing::Test {
  protected:
   struct Held {
     Duration reports{};  // For so long there were none.
-    Duration head_start{};
     Duration traffic{};  // For so long some was put off.
     int greatest_rise_pct = 0;
   };
@@ -29,7 +28,6 @@ class Ramp : public testing::Test {
       ramp_up(warmth, cut, stations, has_room);
       warmth = warmth_after(warmth, cut, stations);
       held.reports += cut.tick.shedding == Shedding::kReports ? length : 0s;
-      held.head_start += cut.tick.put_off_pct == 96 ? length : 0s;
       held.traffic += cut.tick.put_off_pct > 0 ? length : 0s;
       held.greatest_rise_pct =
           std::max(held.greatest_rise_pct, last.put_off_pct - cut.tick.put_off_pct);
@@ -56,9 +54,8 @@ TEST_F(Ramp, ALargeColdStartGivesTheClocksAHeadStartAndEndsWithin10s) {
 TEST_F(Ramp, OpensSoonerWhileThereIsRoom) {
   has_room = true;
   const Held held = run(20s, 1000);
-  EXPECT_NEAR(to_seconds(held.head_start), 2.1, 0.2);
-  EXPECT_NEAR(to_seconds(held.traffic), 3.9, 0.2);
-  EXPECT_LE(held.reports, 150ms);
+  EXPECT_NEAR(to_seconds(held.reports), 2, 0.2);
+  EXPECT_NEAR(to_seconds(held.traffic), 4.6, 0.2);
 }
 
 TEST_F(Ramp, GoesOnSlowlyFromWhereTheRoomEnded) {
