@@ -101,3 +101,41 @@ Gateways already told agents the windows on full links. They now do so when star
 
 All were whole within 5 s, under 0.5 GB, and had saved everything 9 to 12 s after the end. At a third the promise is not kept. A node then has 0.15 core, and what does not follow the traffic takes about that: 55 ms a second for calibration, 50 for its own thread and the stations' sockets, and 70 for the other stages.
 Cuts then come 2 to 7 times a second. In the run with 181 late reports, one publisher began two ticks in time and its second 0.4 s later, which [no ruling reaches](overdue-ticks.md). So with thinning there are more reports to be late, where there was silence.
+
+## What is left out is saved
+
+A cluster that was just short of cores acknowledged only 63 to 87% on separate machines. It refused what it put off, and took no backlog for as long as it shed anything, though saving a reception costs a third of computing it, and a refused one is decoded twice.
+
+A gateway now saves the rest at once, as in a ramp, and takes a backlog at its least pace, a tenth of the fresh traffic. In the costed nation, two survivors that compute 82% have saved everything a second later, and an older backlog too.
+
+| it still refuses | why |
+|---|---|
+| while it is starved, or links or its disks are behind | Saving is then what is short. |
+| once over half has been put off for about 2 s | Below half of the replies, each further one costs many more reports. |
+| while ticks are shed whole | Saving then slowed a survivor's catching up: 1.54 s of silence in one seed, and 0.68 without. |
+
+The price is the share that is computed. Through a loss, four overloaded seeds of the costed nation took in 65, 59, 34 and 54%, for 74, 59, 35 and 59%. It has not been run on separate machines.
+
+The backlog's pace also falls to 0.6 at a standing queue, and not to half. One gateway had stayed near its least pace for 10 s, and a test's backlog took over its 30 s.
+
+## A quarter of the cores, at full size
+
+`nation-attacked` on three nodes, each stopped for all but 0.39 of one core. The machine had three times more work than cores, so the nodes got less than they were allowed. One run each.
+
+| | CPU, of that before | cuts a second | longest silence | late reports |
+|---|---|---|---|---|
+| before | 21% | 2 | 11 s, all of it | 266 |
+| with the first two mends below, allowed 0.78 core | 30% | 8 | 2.7 s | 102 |
+
+- **The node's logic ran only once a second.** It was polled when all uploads had been read, and those came faster than a starved thread read them. So no agent was told to thin. It is now polled once a seal is 25 ms late.
+- **It did not know that it was starved.** One wait counts for 100 ms at most, of the last 300, and there was only one. The last four now count.
+- **Shed ticks went through the stages one by one,** so a queue of them never shrank. They now share a job. Agents that thin upload once a tick.
+- The late reports have [their own causes](overdue-ticks.md#a-tick-that-one-publisher-has-begun).
+
+**What stands in the way.** With ticks mostly shed whole, a node still took 0.44 core: calibration and fits 0.23, the stations' sockets 0.10, its own thread 0.07, and the rest 0.04. That is 28% of what it needs for everything.
+So at a quarter there is nothing left for reports, whatever the rule does. Only a cheaper calibrator, or fewer writes to each station, would change that.
+
+## Waiting for a node is no full link
+
+A message that waits for a node which stands still looks like a queue on its link. Two such nodes make every sender seem choked, which closes the gateways. A node now counts a message's wait only from when it last stood still or was starved.
+The simulation did not show that collapse, with two voters of six stopped a third of the time. At full size, the independent check's two starved voters put nothing off even before this change.

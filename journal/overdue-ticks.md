@@ -55,3 +55,17 @@ So a wait of six round trips is not counted, and that known bug stays.
 - A stall between a publisher's start and its second's answer. It is a few milliseconds of a tick on sound machines, and half a second on real nodes with a third of their cores or less, which gave late reports in three such runs of seven.
 - The ticks from before a stop that took a new epoch, or a restart of two voters.
 - Silence. The delivered share is the same, since a late report never counted.
+
+## A tick that one publisher has begun
+
+Traces of starved nodes at full size showed how reports were still late. In each run they were all of one tick.
+
+| cause | mend |
+|---|---|
+| One publisher began in time. The others came to it 0.9 s later, and seconded it, since no hold was made on a tick that was known to be begun. | Once a tick has waited 900 ms, two others hold it all the same. One that is at most eight ticks short of it joins the other's hold. The first then starts again from the checkpoint. |
+| Two began with a report 1.2 s old, and their digests took 0.6 s. | On starved nodes the threshold and the ruling are earlier by the wait for the newest cut, beyond 150 ms, and by 400 ms at most. |
+| In the simulation, a node that had been paused learnt an old cut first. That set its tick time back, so nothing seemed overdue. | Lateness goes by the time that it had before, for 500 ms. |
+
+A fixed 350 ms on starved nodes was tried first. It withheld reports that would have been in time, and a fivefold overload then had 2.0 s of silence.
+
+Two publishers that have both begun a tick, and then stall, still give late reports. Nothing can call that back.

@@ -1,0 +1,17 @@
+# Which reports are the oldest
+
+**Problem.** The target allows no report over 750 ms old. A run had one of 832 ms, though no tick waited over 304.
+
+Age at the tick, in ms, before any wait to be published. `nation-attacked`, after its first 10 s.
+
+| | Mode S: p50, p99, oldest | Mode A/C |
+|---|---|---|
+| the engine alone, ticks of 25 ms, 60 s of seed 7 | 43, 210, 319 | 99, 117, 438 |
+| three nodes on a busy machine, 4 s of seed 5, two runs | 112 and 125; 298 and 311; 445 and 609 | 204 and 219; 299 and 417; 382 and 554 |
+
+- **Mode S.** The slowest 1% fit the scenario's stalls of a backhaul, which last up to 300 ms. No newer reply exists then.
+- **Mode A/C.** The oldest are all in the corridor. A search of the pool goes back over old replies, and may report one that is 450 ms older than usual. In a cluster, [the corridor's tile](late-tiles.md) is also up to eight ticks late.
+- A cluster adds 70 ms to both, for uploads and ticks of 50 ms. The far centre adds its 60 ms.
+
+So a report of the corridor can be 750 ms old with no tick waiting at all. The mends are a lower allowance for the search, which touches 9 reports in 24,000, and smaller bursts in that tile.
+The target's own feed was not kept, so the loss, and the feed's change of centre, are neither shown nor ruled out as further causes.
