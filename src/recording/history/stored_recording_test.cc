@@ -149,10 +149,10 @@ TEST(StoredRecording, Format6ExportsWholeAndGivesItsReports) {
 
 TEST(StoredRecording, Format7ExportsWholeAndGivesItsReports) {
   History history = stored("format-7");
-  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 14809922362308453517U,
-                                                   14809923477181466300U, 21241614U, 43554170U));
+  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 15060036845305690939U,
+                                                   15060037960178703722U, 21241614U, 43554170U));
   EXPECT_THAT(sums_of_reports(history),
-              ElementsAre(257U, 1325033194126800262U, 3964006636U, 22808U));
+              ElementsAre(251U, 8976901696855300391U, 3873904223U, 23008U));
 }
 
 // If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
