@@ -166,7 +166,9 @@ void Judge::step(const Context& context, std::span<const LaneOutput> lanes,
       verdict_ = verdict_on_silence(last);
     }
   }
-  has_shed_ |= has_heard_ && tick.shedding >= Shedding::kSurplus;  // A ramp sheds its first ticks.
+  // A large cold start sheds whole ticks until its clocks are ready.
+  has_shed_ |= tick.shedding == Shedding::kSurplus ||
+               (tick.shedding == Shedding::kReports && publication.first_seq > 1);
   has_heard_ |= publication.first_seq > 1;  // This outlives a reset or an upgrade of the engine.
   adsb_.add(publication, context.network().revision);
   interference_.add(publication, adsb_);
