@@ -1,6 +1,7 @@
 #include "engine/calibration/network_time/crossings.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/container/static_vector.hpp>
 #include <ranges>
 
@@ -50,9 +51,11 @@ Members members_of(std::span<const ReplySample> reply, const Records& records,
 // Moves the members that share the commonest `key` to the front, and returns how many they are.
 template <class Key>
 std::size_t put_commonest_first(std::span<Member> members, Key key) {
-  const auto commonest = key(*std::ranges::max_element(members, {}, [&](const Member& member) {
+  const auto count_of = [&](const Member& member) {
     return std::ranges::count(members, key(member), key);
-  }));
+  };
+  const bool has_most = 2 * count_of(members.front()) >= std::ssize(members);
+  const auto commonest = key(has_most ? members.front() : std::ranges::max(members, {}, count_of));
   return members.size() - std::ranges::stable_partition(members, [&](const Member& member) {
                             return key(member) == commonest;
                           }).size();
@@ -123,10 +126,15 @@ struct Equations {
     gradient.setZero(size);
     for (const auto& [i, column] : rows) {
       const CrossCheck::Row& row = reply.check.rows[i];
-      decltype(gradient) slope = kLightMetresPerNs * decltype(gradient)::Unit(size, column);
-      slope.head<4>() = row.slope;
-      information += (row.weight * slope).lazyProduct(slope.transpose());
-      gradient += row.weight * row.residual_m * slope;
+      const std::array places{0, 1, 2, 3, column};
+      const std::array slopes{row.slope[0], row.slope[1], row.slope[2], row.slope[3],
+                              column > 0 ? kLightMetresPerNs : 0};
+      for (std::size_t one = 0; one < places.size(); ++one) {
+        for (std::size_t other = 0; other < places.size(); ++other) {
+          information(places[other], places[one]) += row.weight * slopes[other] * slopes[one];
+        }
+        gradient[places[one]] += row.weight * row.residual_m * slopes[one];
+      }
       squares += row.weight * square(row.residual_m);
       ++spare;
     }

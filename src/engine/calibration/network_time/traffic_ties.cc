@@ -2,11 +2,12 @@
 
 #include <Eigen/LU>
 #include <algorithm>
-#include <boost/container/flat_map.hpp>
+#include <array>
 #include <boost/container/small_vector.hpp>
 #include <boost/pending/disjoint_sets.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <utility>
 
 #include "engine/calibration/fit/arithmetic.h"
 #include "engine/calibration/median_line.h"
@@ -54,12 +55,11 @@ struct Misfit {
 
 // The sums over all misfits of one set of islands. Each is in the fits of many neighbours.
 struct Sums {
-  IslandSet islands;
-  std::size_t near = 0;  // Only these are summed.
-  std::size_t far = 0;
-  // Of the weights times 1, s and s squared, for each two islands: the lower triangle, by rows.
-  std::vector<Eigen::Vector3d> information;
-  std::vector<Eigen::Vector2d> gradient;
+  std::uint32_t first_end = 0;  // In Misfits::ends.
+  std::uint32_t count = 0;
+  std::uint32_t first_pair = 0;
+  std::uint32_t near = 0;  // Only these are summed.
+  std::uint32_t far = 0;
 };
 
 struct Tie {
@@ -101,37 +101,69 @@ std::optional<Line> join(std::span<const Point> points) {
 }
 
 struct Misfits {
-  std::vector<Sums> sums;
-  std::vector<std::vector<std::size_t>> by_island;  // Places in `sums`.
-  boost::unordered_flat_map<IslandSet, std::size_t, boost::hash<IslandSet>> places;
-  std::map<GraphFit::Edge, std::vector<Point>> apart;  // How late the second is.
+  struct End {
+    IslandId island = 0;
+    Two gradient{};
+  };
+  // Of the weights times 1, s and s squared.
+  using Pair = std::array<double, 3>;
 
-  void add(const Misfit& misfit) {
-    const std::size_t count = misfit.islands.size();
-    const auto [place, is_new] = places.try_emplace(misfit.islands, sums.size());
-    if (is_new) {
-      sums.push_back({misfit.islands,
-                      0,
-                      0,
-                      {count * (count + 1) / 2, Eigen::Vector3d::Zero()},
-                      {count, Eigen::Vector2d::Zero()}});
-      for (const IslandId island : misfit.islands) {
-        by_island[island].push_back(place->second);
+  std::vector<Sums> sums;
+  std::vector<End> ends;    // For each island of each of those, rising,
+  std::vector<Pair> pairs;  // and each two of them: the lower triangle, by rows.
+  // Places in `sums`, by any of their islands, and by the lowest.
+  std::vector<std::vector<std::uint32_t>> by_island;
+  std::vector<std::vector<std::uint32_t>> by_lowest;
+  boost::unordered_flat_map<std::uint64_t, std::size_t> places;  // By a hash of the islands.
+  std::map<GraphFit::Edge, std::vector<Point>> apart;            // How late the second is.
+
+  [[nodiscard]] std::span<const End> ends_of(const Sums& own) const {
+    return std::span(ends).subspan(own.first_end, own.count);
+  }
+
+  Sums& sums_of(const IslandSet& islands) {
+    std::uint64_t key = 0;
+    for (const IslandId island : islands) {
+      key = (key + island + 1) * 0x9E3779B97F4A7C15U;
+    }
+    for (;; ++key) {
+      const auto [place, is_new] = places.try_emplace(key, sums.size());
+      if (is_new) {
+        break;
+      }
+      if (std::ranges::equal(ends_of(sums[place->second]), islands, {}, &End::island)) {
+        return sums[place->second];
       }
     }
-    Sums& own = sums[place->second];
+    const auto place = static_cast<std::uint32_t>(sums.size());
+    const auto count = static_cast<std::uint32_t>(islands.size());
+    sums.push_back(
+        {static_cast<std::uint32_t>(ends.size()), count, static_cast<std::uint32_t>(pairs.size())});
+    pairs.resize(pairs.size() + count * (count + 1) / 2);
+    by_lowest[islands.front()].push_back(place);
+    for (const IslandId island : islands) {
+      ends.push_back({island});
+      by_island[island].push_back(place);
+    }
+    return sums.back();
+  }
+
+  void add(const Misfit& misfit) {
+    Sums& own = sums_of(misfit.islands);
     const auto [s, late_ns, variance_ns2] = misfit.point;
     if (!is_near(late_ns, variance_ns2)) {
       ++own.far;
       return;
     }
     ++own.near;
-    const Eigen::Vector3d powers = Eigen::Vector3d(1, s, s * s) / variance_ns2;
-    auto information = own.information.begin();
-    for (std::size_t one = 0; one < count; ++one) {
-      own.gradient[one] += misfit.factors[one] * late_ns * powers.head<2>();
-      for (std::size_t other = 0; other <= one; ++other) {
-        *information++ += misfit.factors[one] * misfit.factors[other] * powers;
+    const Pair powers{1 / variance_ns2, s / variance_ns2, s * s / variance_ns2};
+    Pair* pair = &pairs[own.first_pair];
+    for (std::size_t one = 0; one < own.count; ++one) {
+      ends[own.first_end + one].gradient += misfit.factors[one] * late_ns * two_at(powers.data());
+      for (std::size_t other = 0; other <= one; ++other, ++pair) {
+        const double both = misfit.factors[one] * misfit.factors[other];
+        *pair = {(*pair)[0] + both * powers[0], (*pair)[1] + both * powers[1],
+                 (*pair)[2] + both * powers[2]};
       }
     }
   }
@@ -182,6 +214,8 @@ Misfits misfits_of(std::vector<Crossing>& crossings, const Records& records,
   });
   Misfits misfits;
   misfits.by_island.resize(island_count);
+  misfits.by_lowest.resize(island_count);
+  misfits.places.reserve(crossings.size());
   for (const Crossing& crossing : crossings) {
     const Misfit misfit = misfit_of(crossing, clocks, now);
     if (misfit.islands.size() == 1) {
@@ -199,32 +233,14 @@ Misfits misfits_of(std::vector<Crossing>& crossings, const Records& records,
   return misfits;
 }
 
-// Those that most of the crossings which they share with `home` put near it, rising.
-std::vector<IslandId> neighbours_of(IslandId home, const Misfits& all) {
-  boost::container::flat_map<IslandId, std::pair<std::size_t, std::size_t>> counts;
-  for (const std::size_t place : all.by_island[home]) {
-    for (const IslandId island : all.sums[place].islands) {
-      auto& [near, far] = counts[island];
-      near += all.sums[place].near;
-      far += all.sums[place].far;
-    }
-  }
-  std::vector<IslandId> neighbours;
-  for (const auto& [island, count] : counts) {
-    if (island != home && count.first >= std::max(kFewestToHold, 2 * count.second)) {
-      neighbours.push_back(island);
-    }
-  }
-  return neighbours;
-}
-
 // The offsets and rates of all of an island's neighbours, against it.
 class NeighbourFit {
  public:
-  explicit NeighbourFit(const Misfits& all) : all_(all), rows_(all.by_island.size(), kOutside) {}
+  explicit NeighbourFit(const Misfits& all)
+      : all_(all), rows_(all.by_island.size(), kOutside), counts_(rows_.size()) {}
 
   void hold(IslandId home, std::vector<Tie>& ties) {
-    const std::vector<IslandId> islands = neighbours_of(home, all_);
+    const std::vector<IslandId> islands = neighbours_of(home);
     const auto count = std::ssize(islands);
     if (count == 0) {
       return;
@@ -256,36 +272,61 @@ class NeighbourFit {
   static constexpr Eigen::Index kOutside = -2;
   static constexpr Eigen::Index kHome = -1;
 
-  void add_those_led_by(IslandId lowest) {
-    const auto is_outside = [&](IslandId island) { return rows_[island] == kOutside; };
-    for (const std::size_t place : all_.by_island[lowest]) {
+  // Those that most of the crossings which they share with `home` put near it, rising.
+  std::vector<IslandId> neighbours_of(IslandId home) {
+    std::vector<IslandId> neighbours;
+    for (const std::uint32_t place : all_.by_island[home]) {
       const Sums& sums = all_.sums[place];
-      if (sums.islands.front() == lowest && std::ranges::none_of(sums.islands, is_outside)) {
-        add(sums);
+      for (const Misfits::End& end : all_.ends_of(sums)) {
+        auto& [near, far] = counts_[end.island];
+        if (near + far == 0) {
+          neighbours.push_back(end.island);
+        }
+        near += sums.near;
+        far += sums.far;
+      }
+    }
+    std::erase_if(neighbours, [&](IslandId island) {
+      const auto [near, far] = std::exchange(counts_[island], {});
+      return island == home || near < std::max(kFewestToHold, 2 * far);
+    });
+    std::ranges::sort(neighbours);
+    return neighbours;
+  }
+
+  void add_those_led_by(IslandId lowest) {
+    const auto is_outside = [&](const Misfits::End& end) { return rows_[end.island] == kOutside; };
+    for (const std::uint32_t place : all_.by_lowest[lowest]) {
+      const Sums& sums = all_.sums[place];
+      if (std::ranges::none_of(all_.ends_of(sums), is_outside)) {
+        add(all_.ends_of(sums), &all_.pairs[sums.first_pair]);
       }
     }
   }
 
   // To the lower triangle.
-  void add(const Sums& sums) {
-    for (std::size_t one = 0; one < sums.islands.size(); ++one) {
-      const Eigen::Index row = rows_[sums.islands[one]];
+  void add(std::span<const Misfits::End> ends, const Misfits::Pair* pairs) {
+    const auto add_two = [](double* to, Two more) { put_two(to, two_at(to) + more); };
+    const Eigen::Index stride = information_.rows();
+    for (std::size_t one = 0; one < ends.size(); pairs += ++one) {
+      const Eigen::Index row = rows_[ends[one].island];
       if (row == kHome) {
         continue;
       }
-      gradient_.segment<2>(row) += sums.gradient[one];
+      add_two(&gradient_[row], ends[one].gradient);
+      double* const first = &information_(row, 0);
       for (std::size_t other = 0; other <= one; ++other) {
-        if (const Eigen::Index column = rows_[sums.islands[other]]; column != kHome) {
-          const Eigen::Vector3d& both = sums.information[one * (one + 1) / 2 + other];
-          information_.block<2, 1>(row, column) += both.head<2>();
-          information_.block<2, 1>(row, column + 1) += both.tail<2>();
+        if (const Eigen::Index column = rows_[ends[other].island]; column != kHome) {
+          add_two(first + column * stride, two_at(pairs[other].data()));
+          add_two(first + (column + 1) * stride, two_at(&pairs[other][1]));
         }
       }
     }
   }
 
   const Misfits& all_;
-  std::vector<Eigen::Index> rows_;  // By island.
+  std::vector<Eigen::Index> rows_;                           // These two are by island.
+  std::vector<std::pair<std::size_t, std::size_t>> counts_;  // Zero between calls.
   Eigen::MatrixXd information_;
   Eigen::VectorXd gradient_;
 };
