@@ -14,6 +14,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [What still loses the slots of real arrival times](real-times-slot-by-slot.md)
 - [Averaging the receivers of a site](averaging-a-site.md)
 - [Faults that are likely, and too faint to matter](faint-faults.md)
+- [Fewer stations are fitted twice, and where the first ten seconds go](fewer-rims.md)
 - [One spread for sites that are all off their surveys](rough-surveys.md)
 - [Letting Mode C replies test the sites](mode-c-evidence.md)
 - [Correcting Mode A/C stamp offsets](mode-ac-offsets.md)
@@ -144,6 +145,8 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Questions that need separate machines](questions-for-separate-machines.md)
 - [A cheaper search of crowds](crowd-search.md)
 - [A large region is fitted when its evidence asks for it](fits-by-evidence.md)
+- [The calibrator and the publisher are saved where no report waits](saving-aside.md)
+- [A vast network's calibrator learns while the lanes work](learning-after-the-tick.md)
 - [The gate in packs, and what a Mode S lane still costs](gate-in-packs.md)
 - [What the clocks' suspects may cost](open-faults.md)
 - [The clocks on several threads, and then as units](clocks-on-threads.md)
