@@ -3,6 +3,7 @@
 
 #include "cluster/ticks/tick_length.h"
 #include "costed_cores.h"
+#include "engine/calibration/calibrator.h"
 #include "outsiders.h"
 #include "run.h"
 #include "service.h"
@@ -35,6 +36,15 @@ TEST(LargeNetwork, StationsThatReturnCostThoseThatStayedNoReport) {
   EXPECT_GT(world.witness.ticks().rbegin()->second.publication.tick.put_off_pct, 0);
   world.timeline.run_for(3s);
   EXPECT_GE(service_between(world, 14s, 19s).reports, service_between(world, 9s, 14s).reports - 1);
+}
+
+TEST(LargeNetwork, WhoseCalibratorLearnsAfterEachTickKeepsThePromisesThroughFaults) {
+  for (const char* const fault : {"kill", "pause", "power-loss"}) {
+    const Result result =
+        run({.nodes = 3, .faults = {fault}, .idle_stations = engine::kMostToLearnAtOnce});
+    EXPECT_EQ(result.failure, std::nullopt) << result.story;
+    EXPECT_GT(result.reports, 0U) << fault;
+  }
 }
 
 class LargeNetworks : public testing::TestWithParam<int> {};
