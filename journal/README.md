@@ -138,6 +138,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Where the time goes in 0.7.0](where-the-time-goes-0.7.0.md)
 - [The path of a Mode A/C reception through a lane](mode-ac-columns.md)
 - [The gate across faults, and Mode S by frame](gate-across-faults.md)
+- [Fewer fixes and fewer gates in Mode S](fewer-fixes.md)
 - [Searching a crowd on packed receptions](packed-search.md)
 - [What is left outside the engine](flat-profile.md)
 - [What holds a node's memory](node-memory.md)

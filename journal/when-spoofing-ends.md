@@ -27,11 +27,20 @@ It can now also let each receiver go at its own time, or slew it back. `ClocksTh
 No run had a wrong report, before or after. The p95 fell by a tenth or more. The 22 hardest runs, on which the changes were chosen, are among these.
 Nor had 150 drags and 80 steps in odd networks (from 900910000 and 900930000), which delivered 0.2 and 0.3 point more. That trial opened only the strays from 9 aircraft on, where 31 are now wanted.
 
+New maps, from seed 101, had no wrong report either. The later build has other changes to the engine too.
+
+| kind of ending | maps | worst 5 s before: mean, least | after |
+|---|---|---|---|
+| All step back by 3.4 µs | 30 | 97.8, 82.1% | 99.3, 96.2% |
+| The same, and it began as a step | 10 | 97.4, 91.0% | 99.1, 97.8% |
+| One by one | 10 | 95.9, 79.0% | 98.9, 95.6% |
+| They slew back | 10 | 98.6, 96.4% | 99.2, 98.0% |
+
 **Tried, and not kept.** At first the short gap held under any sky, and those campaigns had it so. In draw 900031386 it gave 4.5 points more and one wrong report, with ellipses that held only 90%.
 Asking that most of the blamed clocks be astray gave 98.4%. Widening only the tracks that use an opened clock gained nothing.
 
 **Cost.** With no upheaval, `free-running` has the same bytes and 1.01 times the CPU. `gnss-attack` has 1.04 times, in its fits, which keep their evidence now. Memory is the same.
 
-**The large loads** were already within the target: the worst 5 s of `nation-attacked` was 99.4%, and of `quarter-attacked` 99.5%, on seed 7 with no cluster.
+**The large loads** were already within the target: the worst 5 s of `nation-attacked` was 99.4%, and of `quarter-attacked` 99.5%, on seed 7 with no cluster. They are now 99.6 and 99.8%, and on seeds 21 and 22 the second went from 99.7 and 99.1% to 99.8 and 99.2%.
 
 **What is left.** A track that the step has moved waits 1.5 s for its clocks to be checked, and a crowd right over the area loses a slot to that. Tracks cannot tell the correction from a new drag.

@@ -25,6 +25,6 @@ The three ids that passed were of aircraft abreast with the same squawk and leve
 
 **What is left.** A stack with no codes and no heights, of which each centre shows another aircraft for over 4 s, would be paired. One centre's own tracks do not keep such aircraft apart either. The seeded sky hides those for 3 s at most.
 
-**A wrong guess.** This bug was blamed for the failures of `Receivers.EveryOutputOfTwoCentres`. [It was not that](a-restart-of-the-feed-cost-a-slot.md).
+**A guess that was partly right.** This bug was blamed for the failures of `Receivers.EveryOutputOfTwoCentres`. It caused one of the three that were traced, and [the others had other causes](a-restart-of-the-feed-cost-a-slot.md).
 
 **Tests.** `Joining.LoneTargetsKeepTheirIdsAndNeighboursNeverSwapWhateverCodesTheCentresLack`, `ATargetWithCodesAtOnlyOneCentreKeepsItsIdThroughAChangeOfCentre`, `FirstReportsWithNoCodesDoNotPairTwoOfAStack`.
