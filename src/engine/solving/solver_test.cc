@@ -1,5 +1,6 @@
 #include "engine/solving/solver.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <Eigen/LU>
 #include <map>
@@ -55,6 +56,27 @@ TEST(Solver, FindsPlaceHeightAndSendTimeFromTimingAlone) {
   EXPECT_NEAR(fix.height.value_m, 9000, 3);
   EXPECT_NEAR(fix.sent_ns, 1000, 5);
   EXPECT_EQ(fix.spare, 4);
+}
+
+TEST(KnownBug, ASolveAtALooseHeightSwingsBesideAnAirfieldsSensors) {
+  std::vector stations{place(0.4, 0.2, 60), place(-0.9, 0.5, 55), place(1.2, -0.6, 65),
+                       place(-0.3, -1.1, 60)};
+  stations.insert(stations.end(), kRing.begin(), kRing.end());
+  const Geodetic aircraft = place(2, 1, 90);
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  int unsettled = 0;
+  for (int trial = 0; trial < 200; ++trial) {
+    std::vector<Timing> group = hear(aircraft, stations);
+    add_noise(group, random);
+    const auto solved =
+        solve(group, {.height = Height{100, 600}, .prior = Prior{to_ecef(aircraft)}});
+    if (const Fix* const fix = std::get_if<Fix>(&solved)) {
+      EXPECT_LT(horizontal_m(fix->position_ecef_m, to_ecef(aircraft)), 25);
+    } else {
+      unsettled += std::get<NoFix>(solved) == NoFix::kNotConverged ? 1 : 0;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsettled, 0), "unsettled");
 }
 
 TEST(Solver, TimedHeightIsNotPulledByAWrongAltitude) {
