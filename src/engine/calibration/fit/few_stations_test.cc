@@ -445,6 +445,43 @@ TEST(FewStations, ALoneBeaconThatIsPutBackOnItsSurveyLosesItsCorrection) {
   }
 }
 
+// Nothing at all is heard for ten seconds, in which the only beacon moves by `north_m`.
+GridNetwork after_a_stop(std::uint64_t seed, double north_m) {
+  GridNetwork grid = nine_stations(1, seed);
+  grid.flights = {circling(1, 3000), circling(2, 8000), circling(3, 5000), circling(4, 10'000)};
+  grid.run(60s);
+  for (const bool on : {false, true}) {
+    for (GridStation& station : grid.stations) {
+      station.on = on;
+    }
+    grid.beacons[0].position.lat_deg += on ? north_m * kDegreesPerMetre : 0;
+    grid.run(on ? 0s : 10s);
+  }
+  return grid;
+}
+
+TEST(FewStations, AStopOfTheServiceLeavesTheSitesTested) {
+  GridNetwork grid = after_a_stop(1, 0);
+  for (int second = 0; second < 8; ++second) {
+    grid.run(1s);
+    for (StationIndex station = 0; station < grid.stations.size(); ++station) {
+      ASSERT_FALSE(grid.context->clocks().is_untested(station)) << second;
+    }
+  }
+  EXPECT_EQ(grid.usable_count(), grid.stations.size());
+}
+
+// One fix of map 5 is wrong, whether the sites stay tested or not.
+TEST(FewStations, ALoneBeaconThatIsMovedDuringAStopIsNotFollowed) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid = after_a_stop(seed, 50 << seed);
+    const Fixes fixes = run_solving(grid, 40s);
+    EXPECT_LT(fixes.wrong_share, 0.005);
+    EXPECT_GT(fixes.good_share, 0.3);
+  }
+}
+
 TEST(FewStations, ALoneBeaconThatMovesOnTheAirIsUntestedAgain) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(seed);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <cmath>
+#include <ranges>
 
 #include "engine/calibration/order_statistics.h"
 
@@ -61,6 +62,34 @@ ByPath<Reading> fresh_readings(BeaconRecord& beacon, const Records& records, Wal
     readings.push_back({path, &means.nth(place)->second});
   }
   return readings;
+}
+
+// When several senders fall silent together and no station delivers anything, it is the service
+// that is deaf. For a short while that says nothing against any beacon.
+void excuse_a_stop(Records& records, WallTime now) {
+  constexpr Duration kLongestStop = 1min;
+  WallTime last;
+  for (const StationRecord& station : records.stations) {
+    last = std::max(last, station.delivery.heard_at.value_or(last));
+    if (now - last < kMaxCalibrationAge) {
+      return;
+    }
+  }
+  const auto was_recent = [&](WallTime time) { return last - time < kMaxCalibrationAge; };
+  const auto was_read = [&](const auto& each) { return was_recent(each.second.seen); };
+  const auto beacons = std::ranges::count_if(records.beacons, [&](const BeaconRecord& beacon) {
+    return std::ranges::any_of(beacon.means, was_read);
+  });
+  const bool had_aircraft =
+      std::ranges::any_of(records.stations, was_recent, &StationRecord::sampled_at);
+  if (now - last > kLongestStop || (beacons < 2 && !had_aircraft)) {
+    return;
+  }
+  for (BeaconRecord& beacon : records.beacons) {
+    for (auto& [station, mean] : beacon.means | std::views::filter(was_read)) {
+      mean.seen = now + kTimeToMove;  // Its path may first have to find the clock again.
+    }
+  }
 }
 
 // Its hearers' clocks have moved with it, which only aircraft or another beacon can show.
@@ -152,6 +181,7 @@ void follow_paths(Records& records, WallTime now) {
     bool has_two_senders = false;
     bool is_beyond_doubt = false;
   };
+  excuse_a_stop(records, now);
   std::vector<Beacons> heard(records.stations.size());
   for (BeaconRecord& beacon : records.beacons) {
     const ByPath<Reading> fresh = fresh_readings(beacon, records, now);
