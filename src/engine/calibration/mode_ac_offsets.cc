@@ -110,7 +110,7 @@ void ModeAcOffsets::study(std::span<const ReplySample> samples, const ClockTable
 
   const int bits = sample_bits(table.sites().network());
   each_reply(samples, kReplySpread, [&](std::span<const ReplySample> heard) {
-    const std::optional<Code> code = gillham_code(heard.front().altitude_ft);
+    const std::optional<Code> code = gillham_code(heard.front().altitude_ft.value());
     if (heard.size() > 1 && code && is_sampled_level(*code, now, bits) &&
         replies_.size() < kMostReplies * table.sites().size()) {
       Reply& reply = replies_.emplace_back(Reply{heard.front().aircraft, *code, now});

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "engine/cadence.h"
-#include "engine/calibration/fit/network_fit.h"
 #include "engine/solving/solver.h"
 
 namespace wam::engine {
@@ -13,6 +12,7 @@ namespace {
 // A Mode S aircraft sends its altitude several times in this, and is the better witness.
 constexpr Duration kModeSServesFor = 4s;
 constexpr std::size_t kMostWaitingPerStation = 16;
+constexpr std::size_t kMostWaiting = 1600;  // The work goes by its square.
 
 // A radar asks for the two codes in turn, at most so far apart.
 constexpr Duration kLongestBetweenModes = 25ms;
@@ -26,12 +26,17 @@ constexpr std::size_t kFewestCompared = 3;
 // Above any address. Aircraft on one squawk pass for one, which only makes them count for less.
 constexpr Address kOfASquawk = 1 << 24;
 
-// As faint echoes are.
-constexpr double kHarmlessM = 30;
+// Half of the codes that read as altitudes are higher, and so nearly always squawks.
+constexpr std::int32_t kHighestFt = 60'000;
 
 using Reply = std::span<const ReplySample>;
 
 Code code_of(Reply reply) { return static_cast<Code>(reply.front().frame_key); }
+
+std::optional<std::int32_t> level_of(Code code) {
+  const std::optional<std::int32_t> altitude_ft = gillham_altitude_ft(code);
+  return altitude_ft < kHighestFt ? altitude_ft : std::nullopt;
+}
 
 bool are_from_one_place(Reply one, Reply other) {
   if (std::chrono::abs(one.front().roughly - other.front().roughly) > kLongestBetweenModes) {
@@ -61,71 +66,58 @@ std::optional<Code> other_code_of(Reply reply, std::span<const Reply> all) {
   return second;
 }
 
-}  // namespace
-
-bool ModeCSampler::is_needed(NetworkTime now) const {
-  return mode_s_at_ && std::chrono::abs(now - *mode_s_at_) > kModeSServesFor;
+// Receptions of several aircraft that only happen to share a code do not come again alike.
+bool is_repeated(Reply reply, std::span<const Reply> all) {
+  return std::ranges::any_of(all, [&](Reply other) {
+    return other.data() != reply.data() && are_from_one_place(reply, other);
+  });
 }
 
+}  // namespace
+
 void ModeCSampler::hear(const Reception& reception, const ClockTable& table, NetworkTime now) {
-  if (mode_s_at_ && !is_needed(now)) {
+  if (began_ && !is_needed_) {
     return;
   }
   const std::optional<StationIndex> station = table.sites().index_of(reception.station);
   if (!station || table.refuses(*station) ||
-      waiting_.size() >= kMostWaitingPerStation * table.sites().size()) {
+      waiting_.size() >= std::min(kMostWaitingPerStation * table.sites().size(), kMostWaiting)) {
     return;
   }
-  mode_s_at_ = mode_s_at_.value_or(now);
-  const std::span<const Duration> late = table.mode_ac_late();
-  const StationTime arrival = reception.arrival - (late.empty() ? 0ns : late[*station]);
-  if (const std::optional<NetworkTime> roughly = table.rough_time(*station, arrival);
-      roughly && is_needed(now) && std::chrono::abs(now - *roughly) < kOldestReport) {
+  began_ = began_.value_or(now);
+  if (const std::optional<NetworkTime> roughly = table.rough_time(*station, reception.arrival);
+      roughly && is_needed_ && std::chrono::abs(now - *roughly) < kOldestReport) {
     waiting_.push_back({.frame_key = mode_ac_code(reception.frame),
                         .roughly = *roughly,
                         .station = reception.station,
-                        .arrival = arrival,
+                        .arrival = reception.arrival,
                         .signal_centi_dbfs = reception.signal_centi_dbfs,
                         .kind = SignalKind::kModeAc});
   }
 }
 
 void ModeCSampler::yield_to(std::span<const ReplySample> samples, NetworkTime now) {
-  bool can_test = false;
-  each_reply(samples, kReplySpreadOverIslands,
-             [&](Reply reply) { can_test = can_test || reply.size() >= kFewestArrivals; });
-  if (can_test) {
-    mode_s_at_ = now;
-    waiting_.clear();
-    trust_ = trust_ == Trust::kUnused ? Trust::kEnded : std::max(trust_, Trust::kEnding);
-  }
-}
-
-// The fit knows no second make of receiver, and would move sound stations to explain one. A
-// beacon's move may stand while only Mode A/C rests on it, since one fault is likelier than
-// several.
-void ModeCSampler::check_trust(const NetworkFit& fit, Records& records, WallTime now) {
-  if (trust_ == Trust::kUnused || trust_ == Trust::kEnded) {
-    return;
-  }
-  const bool is_ending = trust_ == Trust::kEnding;
-  const bool may_be_mistaken = fit.has_adopted([&](const AdoptedFault& adopted) {
-    return !adopted.fault.is_of_an_aircraft() && adopted.size_m() > kHarmlessM &&
-           (is_ending || adopted.fault.is_of_a_station());
-  });
-  if (may_be_mistaken) {
-    for (StationRecord& station : records.stations) {
-      station.steady_since = station.unsettled_at = now;
+  const auto age_of = [&](const Witness& one) { return std::chrono::abs(now - one.heard); };
+  each_reply(samples, kReplySpreadOverIslands, [&](Reply reply) {
+    if (reply.size() >= kFewestArrivals) {
+      const auto aircraft = static_cast<std::uint16_t>(reply.front().aircraft);
+      Witness* const known = std::ranges::find(mode_s_, aircraft, &Witness::aircraft);
+      *(known != mode_s_.end() ? known : std::ranges::max_element(mode_s_, {}, age_of)) = {aircraft,
+                                                                                           now};
     }
+  });
+  is_needed_ = began_ && std::chrono::abs(now - *began_) > kModeSServesFor &&
+               age_of(std::ranges::max(mode_s_, {}, age_of)) > kModeSServesFor;
+  if (!is_needed_) {
+    waiting_.clear();
   }
-  trust_ = is_ending || may_be_mistaken ? Trust::kEnded : trust_;
 }
 
 // Garbling now and then makes a true altitude into a code that cannot be one. So a squawk must come
 // in pass after pass, and a code that has lately come with a possible altitude may be a squawk. So
 // may one that has come with no pulses, as from a transponder with no encoder.
 bool ModeCSampler::is_altitude(Code code, Code other, NetworkTime heard) {
-  const bool is_in_doubt = other == 0 || gillham_altitude_ft(other);
+  const bool is_in_doubt = other == 0 || level_of(other);
   Habit& habit = habits_[is_in_doubt ? code : other];
   if (heard - std::exchange(habit.heard, heard) > kLongestPass && habit.passes < kPassesOfASquawk) {
     ++habit.passes;
@@ -134,8 +126,7 @@ bool ModeCSampler::is_altitude(Code code, Code other, NetworkTime heard) {
 }
 
 // A reply is kept for a while after it is given, since it may be the squawk of a later one.
-std::vector<ReplySample> ModeCSampler::take(const ModeAcOffsets& offsets, Duration link_delay,
-                                            NetworkTime now) {
+std::vector<ReplySample> ModeCSampler::take(Duration link_delay, NetworkTime now) {
   std::ranges::sort(waiting_, {}, [](const ReplySample& one) {
     return std::tuple(one.frame_key, one.roughly, one.station, one.signal_centi_dbfs);
   });
@@ -149,21 +140,25 @@ std::vector<ReplySample> ModeCSampler::take(const ModeAcOffsets& offsets, Durati
   const NetworkTime given = std::exchange(given_until_, due);
   std::vector<ReplySample> samples;
   for (const Reply reply : replies) {
-    const std::optional<std::int32_t> altitude_ft = gillham_altitude_ft(code_of(reply));
     const NetworkTime heard = reply.front().roughly;
-    const std::optional<Code> squawk =
-        altitude_ft && given <= heard && heard < due ? other_code_of(reply, replies) : std::nullopt;
-    if (!squawk || !is_altitude(code_of(reply), *squawk, heard)) {
+    if (heard < given || heard >= due) {
+      continue;
+    }
+    const Code code = code_of(reply);
+    const std::optional<Code> other = other_code_of(reply, replies);
+    const bool has_altitude = other && level_of(code) && is_altitude(code, *other, heard);
+    // Such a pair gives an altitude, or soon will.
+    const bool is_plain = other && code != 0 && *other != 0 &&
+                          level_of(code).has_value() != level_of(*other).has_value();
+    if (!has_altitude && (is_plain || !is_repeated(reply, replies))) {
       continue;
     }
     const auto key = static_cast<std::uint32_t>(samples.size());
     for (ReplySample sample : reply) {
-      if (trust_ <= Trust::kUsed || offsets.has_measured(sample.station)) {
-        sample.frame_key = key;
-        sample.altitude_ft = *altitude_ft;
-        sample.aircraft = kOfASquawk + *squawk;
-        samples.push_back(sample);
-      }
+      sample.frame_key = key;
+      sample.altitude_ft = has_altitude ? level_of(code) : std::nullopt;
+      sample.aircraft = kOfASquawk + (has_altitude ? *other : std::max(code, other.value_or(0)));
+      samples.push_back(sample);
     }
   }
   std::erase_if(waiting_, [&](const ReplySample& one) {
@@ -172,7 +167,6 @@ std::vector<ReplySample> ModeCSampler::take(const ModeAcOffsets& offsets, Durati
   std::erase_if(habits_, [&](const auto& each) {
     return std::chrono::abs(now - each.second.heard) > kSlowestRadar;
   });
-  trust_ = samples.empty() ? trust_ : std::max(trust_, Trust::kUsed);
   return samples;
 }
 

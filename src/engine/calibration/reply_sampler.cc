@@ -107,7 +107,7 @@ void ReplySampler::hear(const Reception& reception, const ClockTable& table, Net
   }
   if (altitude_ft) {
     waiting_.push_back({key_of(reception.frame), *roughly, reception.station, reception.arrival,
-                        reception.signal_centi_dbfs, *altitude_ft, kind_of(reception.frame),
+                        reception.signal_centi_dbfs, altitude_ft, kind_of(reception.frame),
                         sender->address});
   }
 }

@@ -22,7 +22,7 @@ struct ReplySample {
   StationId station = 0;
   StationTime arrival;
   std::int16_t signal_centi_dbfs = 0;
-  std::int32_t altitude_ft = 0;
+  std::optional<std::int32_t> altitude_ft;  // Only a Mode A/C reply may lack one.
   SignalKind kind = SignalKind::kShort;
   Address aircraft = 0;
 };

@@ -22,6 +22,7 @@ constexpr double kSoundPathM = 4;
 constexpr double kSoundSectorM = 1.5;
 // An altitude comes in steps, and the weather is not quite the shape that is fitted.
 constexpr double kAltitudeNoiseM = 20;
+constexpr double kNoAltitudeM = 3000;
 // Twice as fast as pressure changes in a storm, since old replies share that error.
 constexpr double kWeatherMPerS = 0.05;
 // More replies of one aircraft also show how its height changes, which its altimeter gets right.
@@ -211,9 +212,15 @@ std::optional<Ecef> Adjustment::seed(const StoredReply& reply) const {
   constexpr double kRoughNs2 = 300 * 300;
   constexpr double kRoughHeightM = 300;
   boost::container::small_vector<Timing, kMostHearings> timings;
+  const auto is_steady = [&](const StoredHearing& hearing) {
+    return stations_[hearing.index].scatter_m2 < kRoughNs2;
+  };
+  // Where most have scattered, only replies that they help to place can show that it has ended.
+  const bool needs_all =
+      std::cmp_less(std::ranges::count_if(reply.hearings, is_steady), kFewestArrivals);
   for (const StoredHearing& hearing : reply.hearings) {
     const Place& station = stations_[hearing.index];
-    if (station.scatter_m2 < kRoughNs2) {
+    if (needs_all || is_steady(hearing)) {
       double bias_m = station.bias_m;
       for (const std::size_t i : station.faults) {
         const AdoptedFault& adopted = story_.faults[i];
@@ -318,6 +325,7 @@ double Adjustment::add_air(const Place& station, double range_m, double height_m
   block.variances_m2[heard] =
       square(kAltitudeNoiseM) + square(kWeatherMPerS * to_seconds(evidence_->time - reply.time)) +
       std::min<double>(reply.alike, kMostForOneAltimeter) * square(kAltimeterSigmaM) +
+      (reply.has_altitude ? 0 : square(kNoAltitudeM)) +
       (is_false != nullptr ? square(is_false->prior().sigma_m) : 0);
   block.eliminate(reply.hearings);
 }

@@ -25,6 +25,7 @@ struct Correction {
   double bias_ns = 0;              // By which its arrivals are late.
   float bias_ns2 = kFirstBiasNs2;  // Against its neighbours.
   std::optional<float> noise_ns2;  // Empty until aircraft have been heard.
+  Duration mode_ac_late{};         // Beyond its bias.
   Echoes echoes{};
   std::vector<Reflector> reflectors;
   std::optional<Shift> shift;  // Its arrivals are solved from there.
@@ -35,9 +36,9 @@ struct Correction {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.as_of, self.bias_ns, self.bias_ns2, self.noise_ns2, self.echoes,
-                    self.reflectors, self.shift, self.is_tested, self.is_excluded, self.is_faulty,
-                    self.misfits);
+    return std::tie(self.as_of, self.bias_ns, self.bias_ns2, self.noise_ns2, self.mode_ac_late,
+                    self.echoes, self.reflectors, self.shift, self.is_tested, self.is_excluded,
+                    self.is_faulty, self.misfits);
   }
 };
 

@@ -44,7 +44,8 @@ std::map<StationId, Fault> unplaced_stations(const Story& story, const Evidence&
   for (const AdoptedFault& each : story.faults) {
     const Fault& fault = each.fault;
     if (fault.is_of_a_station() && fault.kind != FaultKind::kStationPlace &&
-        fault.kind != FaultKind::kSectorEcho && each.size_m() > kGrossM) {
+        fault.kind != FaultKind::kSectorEcho && !is_a_mode_ac_offset(fault) &&
+        each.size_m() > kGrossM) {
       add(fault);
     }
   }

@@ -56,6 +56,7 @@ struct StoredReply {
   std::vector<StoredHearing> hearings;
   Ecef position = Ecef::Zero();  // Where the last fit put it. Zero until it is first placed.
   std::uint16_t alike = 0;       // Replies of that aircraft, which share its altimeter.
+  bool has_altitude = true;      // Else `altitude_m` is by its own timing, and only a seed.
 };
 
 struct SurveyedSite {

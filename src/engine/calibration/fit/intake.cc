@@ -14,6 +14,8 @@ namespace wam::engine {
 namespace {
 
 constexpr Duration kUntestedSampleGap = 50ms;
+constexpr double kToleratedNs2 = 60 * 60;
+constexpr double kAnyPlaceM = 1e4;
 
 struct Member {
   const ReplySample* sample = nullptr;
@@ -117,6 +119,35 @@ void keep_one_island(Members& members) {
   }
 }
 
+// With the corrections in force.
+Timing timing_of(const StoredHearing& hearing, SignalKind kind, const Site& site,
+                 const StationRecord& station, Air air) {
+  const Correction& correction = station.correction;
+  const double late_ns =
+      correction.bias_ns + (kind == SignalKind::kModeAc ? to_ns(correction.mode_ac_late) : 0);
+  return {site.position_ecef_m,
+          site.height_m,
+          hearing.late_m / kLightMetresPerNs - late_ns,
+          kToleratedNs2 + station.clock.noise_ns2 + station.clock.steady_ns2,
+          std::nullopt,
+          air};
+}
+
+// However badly it fits, since the misfit may be what shows a fault.
+bool find_height(StoredReply& reply, const Records& records, const Sites& sites) {
+  boost::container::static_vector<Timing, kMostHearings> timings;
+  for (const StoredHearing& hearing : reply.hearings) {
+    const StationIndex index = sites.index_of(hearing.station).value();
+    timings.push_back(timing_of(hearing, reply.kind, sites[index], records.stations[index], {}));
+  }
+  const auto solved =
+      solve({timings.data(), timings.size()},
+            {.worst_sigma_m = kAnyPlaceM, .most_exclusions = 0, .worst_misfit = 1e9});
+  const Fix* const fix = std::get_if<Fix>(&solved);
+  reply.altitude_m = fix != nullptr ? static_cast<float>(fix->height.value_m) : 0;
+  return fix != nullptr;
+}
+
 }  // namespace
 
 std::optional<StoredReply> take_in(std::span<const ReplySample> samples, const Records& records,
@@ -129,7 +160,9 @@ std::optional<StoredReply> take_in(std::span<const ReplySample> samples, const R
   keep_one_island(members);
   const ReplySample& first = *members.front().sample;
   StoredReply reply{now, first.aircraft, first.kind,
-                    static_cast<float>(first.altitude_ft * kMetresPerFoot), first.roughly};
+                    static_cast<float>(first.altitude_ft.value_or(0) * kMetresPerFoot),
+                    first.roughly};
+  reply.has_altitude = first.altitude_ft.has_value();
   std::vector<PartId> parts;
   for (const auto& [sample, station, spacing_m, site] : members) {
     const AdjustedClock& clock = *station->adjusted;
@@ -145,12 +178,15 @@ std::optional<StoredReply> take_in(std::span<const ReplySample> samples, const R
          static_cast<float>(clock_ns2 * maths::square(kLightMetresPerNs)),
          sample->signal_centi_dbfs, static_cast<std::uint8_t>(part)});
   }
-  return has_one_to_spare(reply.hearings) ? std::optional(reply) : std::nullopt;
+  const bool can_test = reply.has_altitude
+                            ? has_one_to_spare(reply.hearings)
+                            : reply.hearings.size() >= kFewestArrivals + parts.size() &&
+                                  find_height(reply, records, sites);
+  return can_test ? std::optional(reply) : std::nullopt;
 }
 
 FirstLook first_look(const StoredReply& reply, const Records& records, const Sites& sites,
                      Air air) {
-  constexpr double kToleratedNs2 = 60 * 60;
   constexpr double kAnyWeatherM = 500;
   boost::container::static_vector<Timing, kMostHearings> timings;
   boost::container::static_vector<std::pair<std::size_t, StationIndex>, kMostHearings> sources;
@@ -159,16 +195,13 @@ FirstLook first_look(const StoredReply& reply, const Records& records, const Sit
     const StationIndex index = sites.index_of(hearing.station).value();
     const StationRecord& station = records.stations[index];
     if (!station.is_barred()) {
-      timings.push_back({sites[index].position_ecef_m, sites[index].height_m,
-                         hearing.late_m / kLightMetresPerNs - station.correction.bias_ns,
-                         kToleratedNs2 + station.clock.noise_ns2 + station.clock.steady_ns2,
-                         std::nullopt, air});
+      timings.push_back(timing_of(hearing, reply.kind, sites[index], station, air));
       sources.emplace_back(row, index);
     }
   }
   const auto solved =
       solve({timings.data(), timings.size()}, {.height = Height{reply.altitude_m, kAnyWeatherM},
-                                               .worst_sigma_m = 1e4,
+                                               .worst_sigma_m = kAnyPlaceM,
                                                .most_exclusions = 0});
   if (const NoFix* const reason = std::get_if<NoFix>(&solved)) {
     return {*reason >= NoFix::kInconsistent};

@@ -216,7 +216,7 @@ std::optional<HeightSample> height_of(const Adjustment& adjustment, std::size_t 
   for (const StoredHearing& hearing : reply.hearings) {
     fix.level_m = std::max(fix.level_m, evidence.stations[hearing.index].height_m);
   }
-  if (!evidence.stations[reply.hearings.front().index].own ||
+  if (!evidence.stations[reply.hearings.front().index].own || !reply.has_altitude ||
       reply.altitude_m > kHighestAltitudeM || timed_m2 <= 0 ||
       timed_m2 > square(kWorstTimedHeightM) || adjustment.story().doubts_altitude(reply.aircraft) ||
       !timing_tells_height(fix, std::sqrt(timed_m2), {fix.height.value_m, kWeatherM})) {

@@ -5,6 +5,9 @@ namespace wam::engine {
 double Story::log_suspicion(const Fault& fault) const {
   constexpr double kLogFifty = 3.9;
   constexpr double kLogTen = 2.3;
+  if (is_a_mode_ac_offset(fault)) {
+    return kLogFifty;
+  }
   auto own = suspects.find(fault);
   // An arc that was drawn to fit the replies is as suspect as any other of its station.
   if (own == suspects.end() && fault.kind == FaultKind::kSectorEcho &&

@@ -13,6 +13,14 @@
 
 namespace wam::engine {
 
+// Receivers are built for Mode S, and many a make stamps Mode A/C at another point.
+[[nodiscard]] inline Fault mode_ac_offset_of(StationId station) {
+  return {FaultKind::kFrameOffset, station, static_cast<std::uint32_t>(SignalKind::kModeAc)};
+}
+[[nodiscard]] inline bool is_a_mode_ac_offset(const Fault& fault) {
+  return fault == mode_ac_offset_of(fault.subject);
+}
+
 struct AdoptedFault {
   Fault fault;
   std::uint8_t size = 0;  // In sizes_of().

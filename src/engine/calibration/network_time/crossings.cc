@@ -25,13 +25,21 @@ struct Member {
 };
 using Members = boost::container::static_vector<Member, kMostArrivals>;
 
+StationTime stamp_of(const ReplySample& sample, const ClockTable& table) {
+  const std::span<const Duration> late = table.mode_ac_late();
+  const std::optional<StationIndex> station = sample.kind == SignalKind::kModeAc && !late.empty()
+                                                  ? table.sites().index_of(sample.station)
+                                                  : std::nullopt;
+  return station ? sample.arrival - late[*station] : sample.arrival;
+}
+
 // Empty if a station has heard the frame twice, so that it may be of two replies.
 Members members_of(std::span<const ReplySample> reply, const Records& records,
                    const ClockTable& table) {
   Members members;
   for (const ReplySample& sample : reply.first(std::min(reply.size(), kMostArrivals))) {
-    const auto calibrated =
-        table.calibrate(sample.station, sample.arrival, sample.signal_centi_dbfs);
+    const StationTime stamp = stamp_of(sample, table);
+    const auto calibrated = table.calibrate(sample.station, stamp, sample.signal_centi_dbfs);
     const Arrival* arrival = std::get_if<Arrival>(&calibrated);
     if (arrival == nullptr || !records.stations[arrival->station()].adjusted) {
       continue;
@@ -39,9 +47,8 @@ Members members_of(std::span<const ReplySample> reply, const Records& records,
     const auto same = std::ranges::find(members, arrival->station(),
                                         [](const Member& one) { return one.arrival.station(); });
     if (same == members.end()) {
-      members.push_back(
-          {*arrival, sample.arrival, records.stations[arrival->station()].adjusted->part});
-    } else if (same->stamp != sample.arrival) {
+      members.push_back({*arrival, stamp, records.stations[arrival->station()].adjusted->part});
+    } else if (same->stamp != stamp) {
       return {};
     }
   }
@@ -225,7 +232,8 @@ void find_crossings(std::span<const ReplySample> samples, const Records& records
                     const ClockTable& table, const HeightMap& heights, Air air,
                     std::vector<Crossing>& crossings) {
   each_reply(samples, kReplySpreadOverIslands, [&](std::span<const ReplySample> reply) {
-    if (!spans_parts(reply, records, table.sites())) {
+    const std::optional<std::int32_t> altitude_ft = reply.front().altitude_ft;
+    if (!altitude_ft || !spans_parts(reply, records, table.sites())) {
       return;
     }
     Solved solved{members_of(reply, records, table)};
@@ -236,7 +244,7 @@ void find_crossings(std::span<const ReplySample> samples, const Records& records
     solved.home =
         put_commonest_first(members, [](const Member& one) { return one.arrival.island(); });
     put_commonest_first(members.first(solved.home), [](const Member& one) { return one.part; });
-    if (solve_at_home(solved, reply.front().altitude_ft * kMetresPerFoot, table, heights, air)) {
+    if (solve_at_home(solved, *altitude_ft * kMetresPerFoot, table, heights, air)) {
       add_crossings(solved, crossings);
     }
   });
