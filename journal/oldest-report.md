@@ -14,4 +14,5 @@ Age at the tick, in ms, before any wait to be published. `nation-attacked`, afte
 - A cluster adds 70 ms to both, for uploads and ticks of 50 ms. The far centre adds its 60 ms.
 
 So a report of the corridor can be 750 ms old with no tick waiting at all. The mends are a lower allowance for the search, which touches 9 reports in 24,000, and smaller bursts in that tile.
-The target's own feed was not kept, so the loss, and the feed's change of centre, are neither shown nor ruled out as further causes.
+That run's feed was not kept. In a later one, on machines that were too slow, nearly all reports over 750 ms old up to second 46 came in the ramp, at the loss, and in an overload. Under a tenth were Mode A/C until that overload.
+The oldest at the loss was 537 ms old at its tick, and then waited 515. So there the ticks' own wait is the larger cause. The feed's change of centre is neither shown nor ruled out.

@@ -114,7 +114,8 @@ A gateway now saves the rest at once, as in a ramp, and takes a backlog at its l
 | once over half has been put off for about 2 s | Below half of the replies, each further one costs many more reports. |
 | while ticks are shed whole | Saving then slowed a survivor's catching up: 1.54 s of silence in one seed, and 0.68 without. |
 
-The price is the share that is computed. Through a loss, four overloaded seeds of the costed nation took in 65, 59, 34 and 54%, for 74, 59, 35 and 59%. It has not been run on separate machines.
+The price is the share that is computed. Through a loss, four overloaded seeds of the costed nation took in 65, 59, 34 and 54%, for 74, 59, 35 and 59%. On separate, slow machines the target then acknowledged 99.0%, for 92% a few commits earlier.
+The rest was a backlog that drained at 0.6M a second on idle nodes: a gateway's stations could have only 250,000 receptions unanswered, and a receipt takes about 300 ms. With three times that, the backlog of the half below was saved in 19 s, for 28. One run each, on one machine.
 
 The backlog's pace also falls to 0.6 at a standing queue, and not to half. One gateway had stayed near its least pace for 10 s, and a test's backlog took over its 30 s.
 
@@ -125,7 +126,11 @@ The backlog's pace also falls to 0.6 at a standing queue, and not to half. One g
 | | CPU, of that before | cuts a second | longest silence | late reports |
 |---|---|---|---|---|
 | before | 21% | 2 | 11 s, all of it | 266 |
-| with the first two mends below, allowed 0.78 core | 30% | 8 | 2.7 s | 102 |
+| with the first three mends below, allowed 0.78 core | 30% | 8 | 2.7 s | 102 |
+| with all | 23% | | 10 s, nearly all of it | 0 |
+| with all, allowed 0.78 core, twice | 39%; 34% | 10 | 0.76 s; 1.4 s | 0 |
+
+Those last two kept 59 and 48% of the reports, and had 95 and 102% of them from 5 s after it. No node passed 1.1 GB.
 
 - **The node's logic ran only once a second.** It was polled when all uploads had been read, and those came faster than a starved thread read them. So no agent was told to thin. It is now polled once a seal is 25 ms late.
 - **It did not know that it was starved.** One wait counts for 100 ms at most, of the last 300, and there was only one. The last four now count.

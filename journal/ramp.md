@@ -77,6 +77,7 @@ So being whole by 4.5 s wins back nearly all that the ramp cost, and nothing bef
 - The ramp no longer sheds the surplus of its own accord, and the verdict does not count its head start as an overload.
 - **My first form overshot.** It computed the 4% of the head start, and let the share grow in proportion to itself, as a congestion window does. On six separate machines all were short of processors at 4 to 5 s, the share fell back to 4%, and a report was 1,126 ms old.
   Tiles pay for new aircraft a second or two after they are let in, so the queue shows too late for such growth. The table had said so: the same delivery, at twice the cost.
+- On three slow machines the even form still met a queue of 860 ms at 3.5 s, and was whole at 8 s.
 - Whether a cut put traffic off only for the ramp was judged by a margin of ten points, which took every overload at the least share for a ramp. It is now noted as the cut is seen.
 
 The change shifted the seeds of `AThirdCopyShortOfCores`, and one had 1.64 s of silence. So had one of 30 new seeds. The lagging node had just begun a job of eight old ticks, and its rescue waited behind that.

@@ -17,8 +17,9 @@ using cluster::Refusal;
 constexpr std::size_t kUploadReceptions = 8192;
 // About 300 kB: 200,000 receptions/s at the usual time for a receipt.
 constexpr std::size_t kBacklogWindow = 12'288;
-// For all of a gateway's stations together, so that it has room to hold what they send.
-constexpr std::size_t kCrowdsBacklogWindow = 250'000;
+// For all of a gateway's stations together, so that it has room to hold what they send, also
+// with a lost neighbour's. Their receipts take about 300 ms.
+constexpr std::size_t kCrowdsBacklogWindow = 750'000;
 // About 50 kB an upload, so that a gateway can pace them finely.
 constexpr std::size_t kBacklogStep = 2048;
 constexpr Duration kBacklogPause = 250ms;
