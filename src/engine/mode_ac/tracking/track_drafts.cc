@@ -175,6 +175,12 @@ void Track::describe_codes(Draft& draft) const {
 // A wingman's squawk, or a military code of its own, leaves the filter undecided. In a crowd,
 // garbling makes 7700 of 7000 at several stations now and then.
 std::optional<Draft> Track::take_draft() {
+  // A sharp track states more while its height or its fixes are in doubt, and may then lie far
+  // aside.
+  constexpr std::uint32_t kEvidentCm = 2000;
+  if (draft_ && draft_->report.accuracy.major_cm >= kEvidentCm) {
+    evident_at_ = {};
+  }
   if (draft_ && !is_in_crowd() && (!draft_->report.squawk || draft_->squawk_in_doubt)) {
     if (const std::optional<Code> emergency = corroboration_.emergency(time(), own_codes())) {
       draft_->report.squawk = emergency;
