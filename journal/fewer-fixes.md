@@ -9,7 +9,8 @@ All times are of lanes with Mode A/C left out (`stage_bench run --mode-s`), on s
 | 6efb6e8f: first 10 s; later | 0.82; 0.76 | 0.83; 0.76 | 0.87; 0.82 | 0.97; 0.72 |
 | 0.6.0 | 0.15; 0.53 | 0.57; 0.53 | 0.59; 0.54 | 0.63; 0.47 |
 
-The newer build also has a change to the clocks' recovery from spoofing. The timer's own readings are in both, and are about a tenth of the figure on `peak`.
+The newer build also has a change to the clocks' recovery from spoofing. With the smaller fits of e3e6aab4 too, the later ratios to 6efb6e8f are 0.76, 0.71, 0.79 and 0.70.
+The timer's own readings are in both, and are about a tenth of the figure on `peak`.
 
 ## Where it went
 
@@ -55,7 +56,7 @@ Against 0.6.0, Mode S p95 is now 7% higher on `peak` and 4 to 5% on `continent` 
 | A steadier filter, with a quarter of the jerk | It wins 4% of p95, which would pay for about 5% of the cost. Not kept: it suits our simulator's straight flights, and tracks already lag in some turns. |
 | Weighing for the height only on tracks that lack a good one | 5 to 10% fewer full gates, for one more rule |
 | One fix in 0.5 s until a large network's first fit | About a tenth of the first 10 s on `nation-attacked`. But first reports came later, which cost 0.1 point from the start. |
-| One reception of a frame that is wanted only for its content, and a minimum by integer keys in full groups | No gain that could be measured |
+| One reception of a frame that is wanted only for its content, and a minimum by integer keys in full groups | 0.96 to 1.00, but timed together with a change to the fits. Not kept. |
 | Huge pages | 0.95 on `continent` and `peak`. [They stay off](allocator.md). |
 
 **My wrong guess** was that instructions could be halved function by function. The second round of that took off 3%. Outside the gate no function has over 6% of them.
@@ -75,6 +76,7 @@ With a reflector at every site (30 s, 1,000 aircraft), fits take 6.7 s for 0.4, 
 
 **A new aircraft's first report** took 5.1 s at p95 on `ordinary-day`, for 0.6.0's 1.8. Three of 75 were late, all in one corner of the network, and two of them by just a new track's 5 s.
 [Counting more of the clocks' variance](faint-faults.md#the-ellipse-en-route) had widened every ellipse there by 10 to 18%, which put them over that track's limit of 25 m for the lasting error.
-The limit is for clocks that are still being learned. On settled ones the same report went out 5 s later, so it no longer holds there, and the p95 is 1.7 s. Two that appear in the thirteenth second still wait 3 to 4 s longer than with 0.6.0.
+With the old share again, the median ellipse is 2 to 5% wider than 0.6.0's, the p95 is 2.8 s, and Mode S delivery is 0.13 point higher. But that share is needed elsewhere.
+The limit is for clocks that are still being learned. On settled ones the same report went out 5 s later, so it no longer holds there, and the p95 is 1.7 to 1.8 s. Two that appear in the thirteenth second still wait 3 to 4 s longer than with 0.6.0.
 
 **Altitudes on `nation`** are in 99.76% of Mode S reports, for 99.79. From the 8th second to the 30th, the lanes' own reports lack 52, for 59. Slots that Mode A/C replies fill lack 213, for 169, and there are 13% more of those. That is not mended.
