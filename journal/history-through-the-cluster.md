@@ -38,7 +38,8 @@ for a link that delivered nothing, and began every reply at 8 kB. Its clock now 
 | before | 4.3 s | 7.6 s |
 | after | 4.0 s | 3.2 s, or 16 MB/s |
 
-That is still less than `nation` records, and separate machines were not tried again. A reader has one request on the way at a time; the next step is to ask for what follows while it decodes.
+That is less than `nation` records. So a long pass now keeps two more reads of 4 MB on the way while it decodes.
+On separate machines 2 ms apart, with one node of six down, three readers at once then each exported the 1,009 million receptions of 240 s of `nation` in 160 to 225 s. An earlier check's 1,390 million had taken 22 minutes, on other machines.
 The age of reports while a command reads was **not measured**.
 
 ## `archive` and `explain`
