@@ -44,7 +44,8 @@ The last two rows also have the [changes to initiation](tiles-per-pass.md). An e
 The columns differ by other changes to the engine too, and the limit was chosen after the second had been seen.
 
 **The aim was half a point on `nation-attacked`, and this is 0.1 to 0.2:** 99.29 to 99.46% on seed 11, and 99.59 to 99.72% on seed 12, the latter without the limit. It was not measured under a cluster's ramp.
-The new reports have no codes yet, so the share of reports with a code falls by 1 to 2.5 points in a corridor's first minute. Their number does not.
+The new reports have no codes yet, so the share of reports with a code falls by 1 to 2.5 points in a corridor's first minute.
+On `nation-attacked`, seed 7, that with a squawk went from 87.5 to 87.1% with [the mended codes](codes-that-a-search-keeps-alive.md), to 86.7% with this, and to 86.1% with later changes to the whole engine, which are not told apart.
 
 ## What failed
 
