@@ -131,6 +131,7 @@ The backlog's pace also falls to 0.6 at a standing queue, and not to half. One g
 | with all, allowed 0.78 core, twice | 39%; 34% | 10 | 0.76 s; 1.4 s | 0 |
 
 Those last two kept 59 and 48% of the reports, and had 95 and 102% of them from 5 s after it. No node passed 1.1 GB.
+`nation`, allowed 0.7 core, got 28% and kept 37% of the reports, with 1.1 s of silence. **One report was late, by 14 ms.** The checker's drill `overload` kept every promise in its one run, with an oldest report of 1,198 ms.
 
 - **The node's logic ran only once a second.** It was polled when all uploads had been read, and those came faster than a starved thread read them. So no agent was told to thin. It is now polled once a seal is 25 ms late.
 - **It did not know that it was starved.** One wait counts for 100 ms at most, of the last 300, and there was only one. The last four now count.
