@@ -81,6 +81,18 @@ A third reading, by someone who made none of these changes. No scorer or scenari
 | `Receivers.SnapshotsPutBack` | It names the agent's command. | As strict. |
 | `bench/odd_networks.py`, `compare_figures.py` | A draw in which nothing is heard can be written and timed. | No check changed. |
 | The recording of format 7 | Made again, with new sums. | As strict from now on. |
-| `Joined`, with every output | Over 90% of Mode A/C targets had to come in each era. Now all must that the survivor's own feed has. | Stricter for the joining. Its floor on the survivor's own targets was 75%, where the old test implied 90%. |
+| `Joined`, with every output | Over 90% of Mode A/C targets had to come in each era. Now all must that the survivor's own feed has. | Stricter for the joining. Its floor on the survivor's own targets was 75%, where the old test implied 90%. That is restored. |
 | `CostedNationOfThree.GivesNoLateReportAsItLosesMost…` | A ruling in 9 seeds of 12, where each of 10 needed one. Each must now have a tick that waits 1.5 s. | As strict: the limit on age stands, and each seed still shows that the case arose. |
 | `Ramp.*`, `LargeNetwork.StationsThatReturn…` | They follow a shorter ramp. | As strict. The second looks for the ramp at 2 s, for 5 s, and judges the same stretch. |
+| `Cleared.*` | A fix is spared its weighing for 5.5 s, for 1.2, and after a less sound one. | A changed design, and each bound is still exact. The [new worlds](independent-check.md#new-worlds) judge its effect. |
+| `SpendInTurn.*` | It no longer equals taking turns. It must keep to the budget, and be the same in any order. | A changed design. What replay needs is still checked. |
+| `Corroboration*`, `OnProbation.*`, `Shortages.*`, `Links.*`, the archive's and the attack's tests | New cases. | Stricter. |
+| `Learning.TheFitsRegionsDoNotDriftApart` | None, but its network is now one region. A new test has four, and allows a p95 of 25 m, for 20. | **The old test no longer checks what it is named for.** The new one does, in a world that gave 22.6 m before the change too. Nobody has seen it fail for a drift. |
+| `ModeCSampler.*` | Replies of doubtful altitude are now given with none, and beside a few Mode S aircraft. | A changed design. Three cases no longer pass on empty output. |
+| The odd networks | Six draws have floors, and one more is known to be silent. | Stricter. |
+| `bench/overload.py` | It plays a tape, and counts a silence that lasts to the end. | Stricter. |
+
+## A founding that holds reports up
+
+`PutBack.AVotersDiskWithOnlyALostHistorysPromise…` did fail after a change in the order of messages, with 1,042 ms for 1,000. Each of a founding's three rounds had waited for a node's next review, 78 to 101 ms in all. They now follow at once, in 6 ms, and the test passes unchanged.
+That also drew etcd's delays anew. They alone take 3 of 32 seeds past the limit, for 3 of 16 before, so the test can fail again. Only cutting on while an epoch is founded would end that.

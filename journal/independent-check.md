@@ -8,7 +8,95 @@ unless it names another load.
 ## Release 0.7.0
 
 Whoever made these runs wrote none of the product, but read its source to choose cases and to find causes. The machine's load was mostly 45 to 160 on 32 cores, so ages and silences count only beside a control.
-**No run lost an acknowledged reception, repeated a report or replayed differently.** Not done: an hour at the peak, and a run at full size after the mends.
+**No run lost an acknowledged reception, repeated a report or replayed differently.** The first three parts are the latest, and were made by another than the rest.
+
+### At full size, after the mends
+
+**Question.** Do the mends of [the first run](#at-full-size) hold on six machines of 4 cores? This is one run of `nation` for 240 s, at `6ff418ff`, seed 52001. Hosts took 0.01 to 0.44 core from a node, and up to 1.0 from a sender.
+Most of the engine's changes, and later ones to the ramp and overload, came after it.
+
+**All 32 checks were kept.** All 1,009,482,258 receptions were acknowledged, and exported once with a node stopped. Replay, the stored reports and a consumer that kept being killed all gave the feed's 944,937 reports. None was over 150 m off.
+
+| at, s | fault | worst 5 s, % | oldest report, ms |
+|---|---|---|---|
+| | none, with the cold start | 99.2 | **1,126** |
+| 20 | A voter is killed, and returns empty after 4 s. | 99.5 | 475 |
+| 39 | Another pauses for 5 s. | 99.7 | 675 |
+| 59 | The third is killed, for 6 s. | 99.8 | 474 |
+| 80 | Two voters are stopped for 8 ms of every 20, for 25 s. | 99.8 | 705 |
+| 121 | The third is cut off for 8 s. | 99.7 | 533 |
+| 144 | A voter's disk is held to 5 MiB/s for 12 s. Status named it in 4 s. | 99.7 | 631 |
+| 172 | A node loses power, and returns empty after 3 s. | 99.8 | **791** |
+| 191 | All six lose power, for 6 s. | 0 | 769 |
+
+- Reports were back about 9 s after the last restart, for 43 s, and the backlog was in within a second of the traffic's end.
+- The starved voters cost nothing, but these nodes used only a core each, and the hosts took far less than in the first run. So this does not show that shedding can no longer feed itself.
+- **The ramp opened too fast.** At 4 s all six nodes were short of CPU, and what was put off went from 41% back to 96%. The oldest report was probably then.
+- **The last refill took 166 s** for 3.3 GB, and 100 s of that on idle nodes, at 16 MB/s. There was no all-clear meanwhile.
+- The worst 5 s of Mode A/C alone had 88.6%.
+- The audit took 323 s, for 1,312. Export was never the cost: its digest takes seven times as long, and three machines now share that.
+
+### An hour at the peak
+
+Three nodes, the load and the consumers shared three cores, at a raised priority. The machine's load was 92 on average, and its host took under 0.01 core. The commit was `6efb6e8f`, and the seeds 50101 and 50102. Retention was 5 minutes, and an archive was added to through the cluster every 45 s.
+
+| | |
+|---|---|
+| faults, each on the all-clear | 126: 41 kills, 24 cuts, 13 empty and 12 old disks, 12 losses of power, 10 pauses, 9 deaths of etcd and 5 lost machines |
+| receptions | All 520,257,359 were acknowledged, and the archive has each once. So has any pair of folders, of what had not expired. |
+| reports | The archive's replay and its stored reports gave the feed's 5,374,754. None was over 150 m off, or a second target. |
+| delivered; in the worst 5 s of any fault; of the run | 99.92%; 99.7%; 99.2% |
+| the oldest report; the longest silence | 648 ms; 197 ms |
+| the slowest return; refills | 8.6 s; up to about a minute |
+
+**The faults paused from minute 15 to minute 34, by a mistake in the checker,** which also marked `recovers` as broken. It found a wiped node with 65% of its blocks at the all-clear. The rest had just expired, and the other nodes deleted it 5 s later.
+The check now waits for that. A second injector took over the running nodes, without lost machines. The other 32 checks were kept.
+
+### New worlds
+
+`wam solve` ran on worlds of drawn sizes, radio and clocks, beside 0.6.0 and `6efb6e8f`. Sixteen had many newcomers, strangers on known codes, emergencies and changed callsigns, and each thing's first showing was timed. In 56 smaller ones faults began in mid-run.
+
+The last build was `5791ac50`. It gave the same bytes on one thread and three, in all sixteen.
+
+| first shown | cases | later than at `6efb6e8f` by 1 s; by 5 s; never | sooner by 1 s | later; sooner than 0.6.0 |
+|---|---|---|---|---|
+| a new Mode S aircraft | 344 | 0; 0; 0 | 0 | 1; 0 |
+| its emergency | 516 | 4; 1; 0 | 1 | 3; 1 |
+| its new squawk, or callsign | 2,280 | 3; 0; 0 | 3 | 8; 3 |
+| a new Mode A/C aircraft | 749 | 26; 8; 3 | 22 | 33; 76 |
+| its emergency's code | 226 | **8; 2; 1** | 4 | **18; 10** |
+
+**Emergencies lean later, by counts that chance could give.** At worst, an aircraft that switched on with 7600 waited 16 s for a report, where both older builds took 1.6 s. That began between `ea2deaf2` and `8441c0f9`, and was not traced.
+
+| in the 56 worlds with faults | 0.6.0 | `6efb6e8f` | `5791ac50` |
+|---|---|---|---|
+| delivered, %: Mode S; Mode A/C | 87.7; 73.1 | 87.2; 71.9 | 88.3; 72.7 |
+| reports over 150 m off; second targets | 15; 0 | 8; 1 | 8; 1 |
+| Mode S: p95, m; in the ellipse, % | 25.2; 92.0 | 25.5; 91.4 | 26.0; 91.5 |
+| changes of a Mode A/C id | 83 | 87 | **107** |
+
+| find | 0.6.0 | now |
+|---|---|---|
+| Six of nine stations scatter for 11 s, as two echoes begin. | Back in 15 s. | **It was silent for good.** Mended, with `KnownSeed.StationsAreLetBackIn…`. |
+| 22 noisy stations with surveys 10 m off, and traffic far outside | 92% in the 95% ellipse | **72%.** Three other worlds lost 5 to 7 points. Open. |
+| The first report of a crowd's evident track, on four stations | | One was 406 m off, at `ea2deaf2`. The sixteen worlds still have one report over 150 m off, for 0.6.0's two. |
+| The backup's timer after the upgrade, and false answers of status | | [Found by following the guide](guide-check.md#from-the-packages-on-a-cluster-that-grows), and mended. |
+
+### Drills on the last changes
+
+Each lasted 100 to 140 s, while the machine's load was 75 to 160.
+
+| commit | drills, with their load and seed | broken |
+|---|---|---|
+| `4bc244a4` | `amid-ramp` (`wide`, 50201), `flicker` (`faulty-time-sources`, 50202), two centres' `lose-centre` (`modest`, 50203) | Nothing. |
+| `ea2deaf2` | `stalls` (`wide`, 50205) | Nothing. |
+| | `overload` (the peak, 50204), on cores that others shared as equals | **Three silences, of up to 4.8 s,** and status with them. It had no control. |
+| `4070f990` | `overload` (the peak, 50206), at a raised priority | Nothing. The longest silence was 598 ms and the oldest report 1,304, for 0.6.0's 413 and 1,025. |
+| `8441c0f9` | `flicker` (`modest` and 2,100 disabled stations, 50207), `mixed` (`modest`, 50208) | Nothing. |
+| `ed2c6e83` | `multiple` and `amid-ramp` (`wide`, 50209 and 50210) | Nothing. |
+| `5791ac50` | `single` (`modest`, 50211); `overload` (`wide`, 50212), at a raised priority | Nothing. That overload's longest silence was 876 ms. |
+
+A trial of the mended `overload` at `6efb6e8f`, at a low priority, had a silence of 2.4 s.
 
 ### What is promised besides
 

@@ -27,3 +27,8 @@ The last two do not fit in the three cores that were free, and their trials gave
 while larger fits and colder caches err the other way.
 
 The 5% for each machine beyond three is from [the roofline](roofline.md)'s runs of `continent`, where 24 nodes took 1.9 times the CPU of five. It has not been measured with this engine.
+
+## A second comparison
+
+On three cores at `8441c0f9`, while the machine's load was about 100, `wam size` gave 0.82 cores for the peak, and the live nodes used 0.93. That is 12% low.
+For `dense-radio` it gave 2.2, and they used 1.5 to 1.65, but were held up half of the time and put traffic off, so that shows nothing. For `nation` it gave 7.4 at `6efb6e8f`, and no live run kept up. **The promise of 25% is still unshown for those two.**
