@@ -8,9 +8,9 @@ namespace wam::engine {
 namespace {
 
 ClockRow row_of(const StationClock& clock, Duration late) {
-  constexpr double kRateUnits = std::int64_t{1} << ClockRow::kRateBits;
+  constexpr double kMostRate = 0.004;
   if (clock.refusal || clock.measured_count == 0 || std::chrono::abs(late).count() > INT16_MAX ||
-      !(std::abs(clock.rate) * kRateUnits < INT32_MAX)) {
+      !(std::abs(clock.rate) < kMostRate)) {
     return {};
   }
   std::size_t oldest = 0;
@@ -23,7 +23,7 @@ ClockRow row_of(const StationClock& clock, Duration late) {
   return {.first = first + late,
           .network_at_first = clock.to_network(first),
           .length_ns = static_cast<std::uint32_t>((end - first).count()),
-          .rate = static_cast<std::int32_t>(clock.rate * kRateUnits),
+          .rate = static_cast<float>(clock.rate),
           .late_ns = static_cast<std::int16_t>(late.count())};
 }
 
@@ -50,8 +50,9 @@ ClockTable::ClockTable(std::shared_ptr<const Sites> sites, std::vector<StationCl
     row.id = id;
     row.station = static_cast<std::uint16_t>(station);
     const Eigen::Vector3f place_m = (*sites_)[station].position_ecef_m.cast<float>();
-    place_rows_.push_back({place_m.x(), place_m.y(), place_m.z(), sites_->spacing_m(station),
-                           clocks_[station].island, sites_->shared_site(station)});
+    place_rows_.push_back({place_m.x(), place_m.y(), place_m.z(), station,
+                           sites_->spacing_m(station), clocks_[station].island,
+                           sites_->shared_site(station)});
   }
 }
 

@@ -213,7 +213,9 @@ TEST(KnownBug, TwoThatHaveNotYetAnsweredAloneAreGivenTheSumOfTheirSquawks) {
 }
 
 struct Shown {
+  std::size_t all = 0;  // With the code or without.
   int reports = 0;
+  int far_off = 0;  // By 100 m or more.
   std::set<Target> targets;
 };
 
@@ -221,24 +223,36 @@ Shown emergency_beside_a_wingman(Code code, int aside_m, std::uint64_t seed) {
   const OldAircraft sender = sometimes_silent(outbound(code), seed);
   Sky sky = sky_of({sender, sometimes_silent(outbound(kWingman, 0, aside_m), seed + 1)});
   const std::vector<Report> reports = publish(sky, kLength).reports;
-  EXPECT_THAT(reports, SizeIs(Ge(15))) << aside_m;
-  Shown shown;
+  Shown shown{.all = reports.size()};
   for (const Report& report : reports) {
     if (report.squawk == code) {
       ++shown.reports;
       shown.targets.insert(report.target);
-      EXPECT_LT(error_m(report, sender.flight), 100) << aside_m;
+      shown.far_off += error_m(report, sender.flight) < 100 ? 0 : 1;
     }
   }
   return shown;
 }
 
+// From 80 m apart the wingman sometimes hides it, or takes it. Which skies those are hangs on every
+// plot, so they are counted. journal/ears.md has where the limits come from.
 TEST(CloseAircraft, AnEmergencyIsShownThoughAWingmanAddsPulsesToIt) {
   EXPECT_GE(emergency_beside_a_wingman(07700, 60, 1).reports, 15);
+  int seldom_shown = 0;
+  int far_off = 0;
   for (int aside_m = 20; aside_m <= 150; aside_m += 10) {
     const Code code = aside_m % 20 == 0 ? 07700 : 07500;
-    EXPECT_GE(emergency_beside_a_wingman(code, aside_m, aside_m).reports, 14) << aside_m;
+    for (int sky = 0; sky < 20; ++sky) {
+      const Shown shown = emergency_beside_a_wingman(code, aside_m, aside_m + 1000 * sky);
+      EXPECT_TRUE(sky > 0 || shown.all >= 15) << aside_m;
+      seldom_shown += shown.reports < 14 ? 1 : 0;
+      far_off += shown.far_off;
+    }
+    EXPECT_TRUE(aside_m >= 80 || seldom_shown == 0) << aside_m;
+    EXPECT_TRUE(aside_m >= 100 || far_off == 0) << aside_m;
   }
+  EXPECT_LE(seldom_shown, 22);
+  EXPECT_LE(far_off, 11);
 }
 
 // Flight level 202 is 7710.
@@ -365,7 +379,10 @@ TEST(KnownBug, AnEmergencyWhoseSenderNeverAnswersAloneIsHidden) {
 }
 
 TEST(KnownBug, AnEmergencyBesideAWingmanCanBeShownUnderTwoIdsInTurn) {
-  const std::size_t ids = emergency_beside_a_wingman(07500, 110, 110).targets.size();
+  std::size_t ids = 1;
+  for (int sky = 0; sky < 40 && ids < 2; ++sky) {
+    ids = std::max(ids, emergency_beside_a_wingman(07500, 110, 110 + 1000 * sky).targets.size());
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids, 1U), "ids");
 }
 

@@ -19,6 +19,7 @@ using maths::square;
 constexpr double kWidestGapM = 200'000;
 
 constexpr std::size_t kMostPartners = kMostHearings - 1;
+constexpr std::size_t kManyPartners = 8;
 constexpr std::ptrdiff_t kPartnersApart = 6;
 
 constexpr double kMiddleHeightM = 3000;
@@ -71,7 +72,7 @@ void BlindSearch::start(Burst& burst, std::uint32_t seed, std::size_t fewest) {
   trials_ = 0;
   partners_.clear();
 
-  const Eigen::Vector3f rough_origin = burst.station_of(seed);
+  const Eigen::Vector3f rough_origin = burst.station_m(seed);
   const Burst::Company company = burst.company_around(seed);
   scanned_count_ = company.scanned;
   offer_count_ = company.places.size();
@@ -81,9 +82,9 @@ void BlindSearch::start(Burst& burst, std::uint32_t seed, std::size_t fewest) {
   slowness_ = slowness_from(kMiddleHeightM, burst.air());
   keys_.resize(company.places.size());
   std::ranges::transform(company.places, keys_.begin(), [&](std::uint32_t place) {
-    const float baseline_m2 = (burst.station_of(place) - rough_origin).squaredNorm();
+    const float baseline_m2 = (burst.station_m(place) - rough_origin).squaredNorm();
     const std::uint64_t rank = std::bit_cast<std::uint32_t>(baseline_m2) >> 7;
-    return (rank * kField + burst[place].station % kField) * kField + place;
+    return (rank * kField + burst.station(place) % kField) * kField + place;
   });
   boost::sort::pdqsort_branchless(keys_.begin(), keys_.end());
 
@@ -107,7 +108,7 @@ void BlindSearch::start(Burst& burst, std::uint32_t seed, std::size_t fewest) {
     if (&station == &own || station.island != own.island || has_a_mate) {
       continue;
     }
-    const Eigen::Vector3f offset_m = burst.station_of(offers_[first].place) - rough_origin;
+    const Eigen::Vector3f offset_m = burst.station_m(offers_[first].place) - rough_origin;
     const double baseline_m = offset_m.norm();
     if (partners_.size() >= 3 && baseline_m > reached_m + kWidestGapM) {
       break;
@@ -137,19 +138,24 @@ std::optional<Members> BlindSearch::only_group() const {
     }
     members.push_back(partner.offers.front().place);
   }
-  std::ranges::sort(members);
   return members;
 }
 
-std::optional<Guess> BlindSearch::next_guess(std::int64_t& budget) {
+std::optional<Sending> BlindSearch::next_guess(std::int64_t& budget) {
   if (next_triple_ == 0) {
-    axes_.topRows<2>() = (*burst_)[seed_].site->east_north.cast<double>();
+    axes_.topRows<2>() = burst_->site(seed_).east_north.cast<double>();
     axes_.row(2) = axes_.row(0).cross(axes_.row(1));
     for (Partner& partner : partners_) {
       partner.local_m = axes_ * partner.local_m;
     }
   }
-  while (next_triple_ < kTriples.size() && partners_.size() > 3) {
+  // Stations in a line agree on many places. So where many can vote, the search goes on until half
+  // of them agree.
+  const double enough_votes = partners_.size() < kManyPartners
+                                  ? kLeastVotes
+                                  : 0.5 * static_cast<double>(partners_.size() - 3);
+  Candidate best;
+  while (best.votes < enough_votes && next_triple_ < kTriples.size() && partners_.size() > 3) {
     const Triple& triple = kTriples[next_triple_++];
     if (triple.back() >= partners_.size()) {
       continue;
@@ -162,15 +168,17 @@ std::optional<Guess> BlindSearch::next_guess(std::int64_t& budget) {
       continue;
     }
     budget -= choices;
-    const Candidate best = best_of(triple);
-    if (best.votes >= kLeastVotes) {
-      const Heard seed = (*burst_)[seed_];
-      const Ecef position = seed.site->position_ecef_m + axes_.transpose() * best.local_m;
-      return Guess{position, vertical_at(position).height_m, seed.at_m - best.range_m * slowness_,
-                   kGuessToleranceM};
-    }
+    const Candidate candidate = best_of(triple);
+    best = candidate.votes > best.votes ? candidate : best;
   }
-  return std::nullopt;
+  if (best.votes < kLeastVotes) {
+    return std::nullopt;
+  }
+  const Site& site = burst_->site(seed_);
+  const double height_m = site.height_m + best.local_m.z() +
+                          best.local_m.head<2>().squaredNorm() * (0.5 / kMeanEarthRadiusM);
+  return burst_->sending(site.position_ecef_m + axes_.transpose() * best.local_m, height_m,
+                         burst_->at_m(seed_) - best.range_m * slowness_, kGuessToleranceM);
 }
 
 // For a station at s that heard it d later, s.p + d r = (|s|^2 - d^2) / 2, with r = |p|. Three of

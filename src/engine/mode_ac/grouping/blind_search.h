@@ -26,12 +26,22 @@ class BlindSearch {
   [[nodiscard]] std::size_t scanned_count() const { return scanned_count_; }
   [[nodiscard]] std::size_t offer_count() const { return offer_count_; }
 
-  // The only group there can be, if no station offers a choice.
+  // Calls `each` with the place of every reception that is the only one of its station.
+  void each_sole_offer(const auto& each) const {
+    for (const Partner& partner : partners_) {
+      if (partner.offers.size() == 1) {
+        each(partner.offers.front().place);
+      }
+    }
+  }
+
+  // The only group there can be, if no station offers a choice. In no order.
   [[nodiscard]] std::optional<Members> only_group() const;
 
-  // The best guess from the next three stations. Each position tried takes one from `budget`.
+  // The best guess from the next three stations, or more if many could vote and few did.
+  // Each position tried takes one from `budget`.
   // Empty when the stations or the budget are used up.
-  [[nodiscard]] std::optional<Guess> next_guess(std::int64_t& budget);
+  [[nodiscard]] std::optional<Sending> next_guess(std::int64_t& budget);
 
   // How many of the positions tried were in the air and were voted on.
   [[nodiscard]] int trials() const { return trials_; }

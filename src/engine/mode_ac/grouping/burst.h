@@ -5,14 +5,12 @@
 
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "engine/calibration/context.h"
 #include "engine/mode_ac/grouping/flight.h"
-#include "engine/mode_ac/grouping/scans.h"
-#include "engine/mode_ac/grouping/waiting.h"
+#include "engine/mode_ac/grouping/ripe.h"
 #include "engine/mode_ac/mode_ac_output.h"
 #include "engine/solving/propagation.h"
 
@@ -45,133 +43,129 @@ namespace wam::engine {
   return true;
 }
 
-struct Heard {
-  double at_m = 0;
-  const Site* site = nullptr;
-  const Waiting* waiting = nullptr;
-  StationIndex station = 0;
-  NetworkTime time;
-};
-
-// A place and time from which a reply may have been sent.
-struct Guess {
-  Ecef position;
-  double height_m = 0;
-  double sent_m = 0;
-  double tolerance_m = 0;  // How far an arrival may be from what this predicts.
-};
-
 // Metres of light for each metre of a typical path from that height. Right to 10 m in 100 km.
 [[nodiscard]] inline double slowness_from(double height_m, Air air) {
   return 1 + air.uniform + air.layered * refractivity(0.45 * height_m);
 }
 
-// For rows whose time at the epoch of `guess` is `epoch_ns`. It was sent within two seconds of
-// that.
-[[nodiscard]] inline Sending sending_of(const Guess& guess, std::uint32_t epoch_ns, Air air) {
-  const Eigen::Vector3f place_m = guess.position.cast<float>();
-  return {epoch_ns + static_cast<std::int32_t>(guess.sent_m * (1 / kLightMetresPerNs)),
-          place_m.x(),
-          place_m.y(),
-          place_m.z(),
-          static_cast<float>(slowness_from(guess.height_m, air)),
-          static_cast<float>(guess.tolerance_m)};
-}
-
-// Places in the burst, of different stations.
+using Places = std::span<const std::uint32_t>;
+// Places of different stations.
 using Members = boost::container::static_vector<std::uint32_t, kMostHearings>;
 
-// A reception's *place* is its number here, by rising time.
+[[nodiscard]] inline Places places_of(const Members& members) {
+  return {members.data(), members.size()};
+}
+
 class Burst {
  public:
-  static constexpr std::uint32_t kNowhere = UINT32_MAX;
+  // Starts again, keeping the memory. Both must outlive this, and so must an open run.
+  void begin(Ripe& ripe, const Context& context);
+  void open(Run& run) {
+    run_ = &run;
+    epoch_ns_ = columns_->at_ns[run.first];
+  }
 
-  // Starts again, keeping the memory. `run` is by rising time and not empty, and its stations are
-  // those of `context`. Both must outlive this.
-  void fill(std::span<Waiting> run, const Context& context);
-
-  [[nodiscard]] Code code() const { return run_.front().code(); }
+  [[nodiscard]] const Ripe& ripe() const { return *ripe_; }
+  [[nodiscard]] const Columns& columns() const { return *columns_; }
+  [[nodiscard]] Run& run() const { return *run_; }
+  [[nodiscard]] Code code() const { return ripe_->code(run_->first); }
   [[nodiscard]] Air air() const { return context_->air(); }
-  [[nodiscard]] NetworkTime epoch() const { return epoch_; }
-  [[nodiscard]] std::size_t size() const { return run_.size(); }
-  [[nodiscard]] double at_m(std::uint32_t place) const { return at_ns(place) * kLightMetresPerNs; }
-  [[nodiscard]] Heard operator[](std::uint32_t place) const {
-    const Waiting& waiting = run_[place];
-    return {at_m(place), &sites_[waiting.station()], &waiting, waiting.station(),
-            waiting.time(epoch_)};
+  [[nodiscard]] NetworkTime epoch() const { return ripe_->time(run_->first); }
+  [[nodiscard]] double at_m(std::uint32_t place) const {
+    return columns_->ns_after(epoch_ns_, place) * kLightMetresPerNs;
   }
-  [[nodiscard]] Eigen::Vector3f station_of(std::uint32_t place) const {
-    return {columns_.x_m[place], columns_.y_m[place],
-            columns_.z_m[place]};  // Far out in space once it is taken.
+  [[nodiscard]] StationIndex station(std::uint32_t place) const { return columns_->station[place]; }
+  [[nodiscard]] const Site& site(std::uint32_t place) const {
+    return context_->sites()[station(place)];
   }
-  [[nodiscard]] const PlaceRow& row_of(std::uint32_t place) const {
-    return rows_[stations_[place]];
+  // Far out in space once it is taken.
+  [[nodiscard]] Eigen::Vector3f station_m(std::uint32_t place) const {
+    return {columns_->x_m[place], columns_->y_m[place], columns_->z_m[place]};
   }
-  // It belongs to a group.
-  [[nodiscard]] bool taken(std::uint32_t place) const {
-    return run_[place].stage == Waiting::Stage::kGone;
+  [[nodiscard]] const PlaceRow& row_of(std::uint32_t place) const { return rows_[station(place)]; }
+  [[nodiscard]] bool is_free(std::uint32_t place) const { return columns_->is_free(place); }
+  [[nodiscard]] std::size_t free_count() const { return run_->free; }
+
+  // For a reply that came before the last of the burst.
+  [[nodiscard]] Sending sending(const Ecef& position, double height_m, double sent_m,
+                                double tolerance_m) const;
+
+  // Here and below, `seed` is a place near the start of the reply.
+  [[nodiscard]] Turnout tally(const Sending& sending, std::uint32_t seed) const {
+    // In a long run the farthest stations are not worth the look.
+    constexpr std::uint32_t kLongRun = 48;
+    constexpr std::int32_t kMostAfterSeedNs = 600'000;
+    return tally_of(*columns_, from(sending.at_ns, seed), sending,
+                    run_->end - seed > kLongRun
+                        ? columns_->ns_after(sending.at_ns, seed) + kMostAfterSeedNs
+                        : static_cast<std::int32_t>(kLongestFlight.count()));
   }
+  // Each station's free reception that fits best, by rising time, but for the stations of
+  // `besides`. Valid until the next call.
+  Places gather(const Sending& sending, std::uint32_t seed, Places besides = {});
 
-  // One station's receptions, from the last back to kNowhere. A station one past the network's has
-  // none.
-  [[nodiscard]] std::uint32_t last_at(StationIndex station) const { return last_at_[station]; }
-  [[nodiscard]] std::uint32_t before(std::uint32_t place) const { return before_[place]; }
-
-  // Each station's free reception that fits `guess` best, by rising time. Valid until the next
-  // call.
-  std::span<const std::uint32_t> gather(const Guess& guess);
-
-  // The same for a reply that already has `members`, whose stations cannot have heard it twice.
-  std::span<const std::uint32_t> gather_rest(const Guess& guess, const Members& members);
-
-  // How much earlier or later it came than `guess` has it.
-  [[nodiscard]] double miss_m(std::uint32_t place, const Guess& guess) const;
+  // How much later it came than `sending` has it, and how much earlier or later.
+  [[nodiscard]] float late_m(std::uint32_t place, const Sending& sending) const;
+  [[nodiscard]] float miss_m(std::uint32_t place, const Sending& sending) const {
+    return std::abs(late_m(place, sending));
+  }
 
   // The free receptions that light could have reached from wherever it reached `seed`, and perhaps
   // some at its own station. By rising time, and valid until the next call of this or of gather().
   struct Company {
-    std::span<const std::uint32_t> places;
+    Places places;
     std::size_t scanned = 0;
   };
   Company company_after(std::uint32_t seed);
   Company company_around(std::uint32_t seed);
 
+  // In a throng many sources share an ear, and a tally is long. So the company at the stations
+  // nearest to `seed` is first set aside, and false is returned if that is too little to tell.
+  [[nodiscard]] bool set_nearby_aside(std::uint32_t seed);
+  [[nodiscard]] bool fits_nearby(const Sending& sending) const;
+
   // Of those on the time scale of `seed`, the ones that are worth most. By rising time.
-  [[nodiscard]] Members choose_members(std::span<const std::uint32_t> gathered, std::uint32_t seed);
+  [[nodiscard]] Members choose_members(Places gathered, std::uint32_t seed);
 
   // The mean distance between other free receptions at a station, around those given.
-  [[nodiscard]] double spacing_m(std::span<const std::uint32_t> group) const;
+  [[nodiscard]] double spacing_m(Places group) const;
+  // How many other free receptions their stations have, so near in time to each. They are free.
+  [[nodiscard]] std::size_t twins_of(Places group, double within_m) const;
 
-  // Whether its station has another free reception so near in time.
-  [[nodiscard]] bool has_twin(std::uint32_t place, double within_m) const;
-
-  // Marks them as gone from the waiting room.
-  void take(std::span<const std::uint32_t> group);
-  [[nodiscard]] std::size_t free_count() const { return size() - taken_count_; }
+  // They are then of a reply.
+  void take(Places group);
+  std::size_t take_fitting(const Sending& sending, std::uint32_t seed) {  // Returns how many.
+    const std::uint32_t count = engine::take_fitting(*columns_, from(sending.at_ns, seed), sending);
+    run_->free -= count;
+    return count;
+  }
 
  private:
-  [[nodiscard]] std::uint32_t first_from(std::int32_t from_ns) const;
-  [[nodiscard]] std::int32_t at_ns(std::uint32_t place) const {
-    return columns_.ns_after(0, place);
+  // All that came after that time, and perhaps a few more.
+  [[nodiscard]] Stretch from(std::uint32_t from_ns, std::uint32_t later) const {
+    std::uint32_t first = later;
+    for (std::uint32_t step = 4;; step *= 2) {
+      first -= std::min(step, first - run_->first);
+      if ((static_cast<int>(first == run_->first) |
+           static_cast<int>(columns_->ns_after(from_ns, first) <= 0)) != 0) {
+        return {first, run_->end};
+      }
+    }
   }
-  Company company_from(std::uint32_t first, std::uint32_t seed);
-  [[nodiscard]] std::span<const std::uint32_t> without_rivals(std::size_t count,
-                                                              const Guess& guess);
+  Company company_in(Stretch places, std::uint32_t seed, float farthest_m = kFarthestHearingM);
 
   const Context* context_ = nullptr;
-  std::span<const Site> sites_;
-  std::span<Waiting> run_;
-  NetworkTime epoch_;
   const PlaceRow* rows_ = nullptr;
-  Columns columns_;
-  std::vector<std::uint32_t> before_;
-  std::vector<StationIndex> stations_;  // For clearing `last_at_`, once the run is gone.
-  std::vector<std::uint32_t> last_at_;  // By StationIndex.
+  Ripe* ripe_ = nullptr;
+  Columns* columns_ = nullptr;
+  Run* run_ = nullptr;
+  std::uint32_t epoch_ns_ = 0;
+  Columns nearby_;
+  std::uint32_t nearby_count_ = 0;
   std::vector<std::uint32_t> found_;
   std::vector<std::uint32_t> chosen_;
   std::vector<std::int32_t> worths_;
-  bool has_repeated_station_ = false;
-  std::size_t taken_count_ = 0;
+  std::vector<std::uint8_t> is_listed_;  // By StationIndex. All zero between calls.
 };
 
 }  // namespace wam::engine

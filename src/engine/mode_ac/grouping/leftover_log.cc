@@ -71,7 +71,7 @@ void LeftoverLog::recall(Code code, NetworkTime after, NetworkTime before,
     Number* link = &heads_[chain_of(static_cast<std::uint32_t>(slice << kSliceBits), code)];
     for (Number last = end_; is_between(*link, last);) {
       Entry& entry = ring_[place_of(last = *link)];
-      const Waiting one{entry.at_ns, entry.tag, entry.stamp, Waiting::Stage::kLeftOver};
+      const Waiting one{entry.at_ns, entry.tag, entry.stamp};
       if (one.code() == code && one.after(after) > 0ns && one.after(after) < before - after) {
         recalled.push_back(one);
         *link = std::exchange(entry.before, last);

@@ -60,10 +60,10 @@ bool Reply::stands_in_crowd() const {
   std::variant<Reply, NoFix> result;
   auto& reply = std::get<Reply>(result);
   for (const std::uint32_t member : members) {
-    context.clocks().prefetch_for_timing(burst[member].station);
+    context.clocks().prefetch_for_timing(burst.station(member));
   }
   for (const std::uint32_t member : members) {
-    if (append_calibrated(*burst[member].waiting, context, reply.group)) {
+    if (append_calibrated(burst.ripe()[member], context, reply.group)) {
       reply.members.push_back(member);
     }
   }
@@ -99,7 +99,7 @@ bool Reply::stands_in_crowd() const {
     reply.members = those_used(reply.members, reply.fix);
     reply.group = those_used(reply.group, reply.fix);
   }
-  reply.spacing_m = burst.spacing_m({reply.members.data(), reply.members.size()});
+  reply.spacing_m = burst.spacing_m(places_of(reply.members));
   return result;
 }
 

@@ -2,32 +2,20 @@
 #include "engine/mode_ac/grouping/scans.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
+#include <utility>
 
 #include "geo/geodesy.h"
 
 #define HWY_TARGET_INCLUDE "engine/mode_ac/grouping/scans.cc"
 #include "engine/each_target.h"
 
-#include <hwy/highway.h>
+#include "engine/mode_ac/grouping/scans-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace wam::engine::HWY_NAMESPACE {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
-constexpr hn::CappedTag<float, kWidestScan> kFloats;
-constexpr hn::RebindToSigned<decltype(kFloats)> kWholes;
-constexpr hn::RebindToUnsigned<decltype(kFloats)> kPlaces;
-using Floats = hn::Vec<decltype(kFloats)>;
-
 constexpr auto kLightM = static_cast<float>(kLightMetresPerNs);
-constexpr auto kLongestFlightNs = static_cast<std::int32_t>(kLongestFlight.count());
-
-HWY_INLINE std::uint32_t width() { return static_cast<std::uint32_t>(hn::Lanes(kFloats)); }
-HWY_INLINE Floats all(float value) { return hn::Set(kFloats, value); }
-HWY_INLINE Floats square(Floats values) { return hn::Mul(values, values); }
 
 template <class Mask>
 HWY_INLINE std::uint32_t bits_of(Mask passed) {
@@ -36,68 +24,33 @@ HWY_INLINE std::uint32_t bits_of(Mask passed) {
   return static_cast<std::uint32_t>(bits);
 }
 
-template <class Places, class Mask>
-HWY_INLINE std::uint32_t put(Places places, Mask passed, std::uint32_t* to) {
-  hn::StoreU(hn::Compress(places, hn::RebindMask(kPlaces, passed)), kPlaces, to);
-  return static_cast<std::uint32_t>(hn::CountTrue(kPlaces, hn::RebindMask(kPlaces, passed)));
+using Passed = hn::Mask<decltype(kFloats)>;
+
+HWY_INLINE Passed are_free(const Columns& columns, std::uint32_t place, std::uint32_t end) {
+  return hn::And(hn::Lt(hn::LoadU(kFloats, &columns.x_m[place]), all(Columns::kTakenM)),
+                 hn::FirstN(kFloats, end - place));
 }
 
-HWY_INLINE auto places_from(std::uint32_t place) {
-  return hn::Add(hn::Iota(kPlaces, 0), hn::Set(kPlaces, place));
-}
-
-void earliest(WaitingColumns& all, Ages ages, WaitingColumns& early, SortKey* keys) {
-  const std::array from{all.at_ns.data(), all.tag.data(), all.stamp.data()};
-  const std::array to{early.at_ns.data(), early.tag.data(), early.stamp.data()};
-  const std::size_t size = all.size;
-  std::size_t taken = 0;
-  std::size_t kept = 0;
-  for (std::size_t row = 0; row < size; row += width()) {
-    const auto since_ns =
-        hn::Sub(hn::LoadU(kPlaces, from[0] + row), hn::Set(kPlaces, ages.oldest_ns));
-    const auto is_held = hn::And(hn::FirstN(kPlaces, size - row),
-                                 hn::Lt(since_ns, hn::Set(kPlaces, ages.latest_ns)));
-    const auto is_early = hn::And(is_held, hn::Lt(since_ns, hn::Set(kPlaces, ages.early_ns)));
-    const auto stays = hn::AndNot(is_early, is_held);
-#pragma GCC unroll 3
-    for (std::size_t column = 0; column < from.size(); ++column) {
-      const auto values = hn::LoadU(kPlaces, from[column] + row);
-      put(values, is_early, to[column] + taken);
-      put(values, stays, from[column] + kept);
-    }
-    taken += hn::CountTrue(kPlaces, is_early);
-    kept += hn::CountTrue(kPlaces, stays);
+std::size_t free_places(const Columns& columns, Stretch places, std::uint32_t* found) {
+  std::size_t count = 0;
+  for (std::uint32_t place = places.first; place < places.end; place += width()) {
+    count += put(places_from(place), are_free(columns, place, places.end), found + count);
   }
-  all.size = kept;
-  early.size = taken;
-
-  constexpr hn::CappedTag<SortKey, 8> kKeys;
-  constexpr hn::Rebind<std::uint32_t, decltype(kKeys)> kHalves;
-  auto rows = hn::Iota(kKeys, 0);
-  for (std::size_t row = 0; row < taken; row += hn::Lanes(kKeys)) {
-    const auto since_ns =
-        hn::Sub(hn::LoadU(kHalves, to[0] + row), hn::Set(kHalves, ages.oldest_ns));
-    const auto code = hn::ShiftRight<Waiting::kCodeAt>(hn::LoadU(kHalves, to[1] + row));
-    hn::StoreU(hn::Or(hn::Or(hn::ShiftLeft<32 + kRowBits>(hn::PromoteTo(kKeys, code)),
-                             hn::ShiftLeft<kRowBits>(hn::PromoteTo(kKeys, since_ns))),
-                      rows),
-               kKeys, keys + row);
-    rows = hn::Add(rows, hn::Set(kKeys, hn::Lanes(kKeys)));
-  }
+  return count;
 }
 
 // The rows as they are seen from one place and time.
 class View {
  public:
-  HWY_INLINE View(const Columns& columns, const Sending& from)
+  HWY_INLINE View(const Columns& columns, Sending from)
       : at_ns_(columns.at_ns.data()),
         x_m_(columns.x_m.data()),
         y_m_(columns.y_m.data()),
         z_m_(columns.z_m.data()),
-        from_(from) {}
+        from_(std::move(from)) {}
   HWY_INLINE View(const Columns& columns, std::uint32_t seed)
       : View(columns,
-             {columns.at_ns[seed], columns.x_m[seed], columns.y_m[seed], columns.z_m[seed]}) {}
+             {columns.at_ns[seed], {columns.x_m[seed], columns.y_m[seed], columns.z_m[seed]}}) {}
 
   [[nodiscard]] HWY_INLINE auto later_ns(std::uint32_t place) const {
     return hn::BitCast(kWholes,
@@ -107,25 +60,31 @@ class View {
     return hn::Mul(hn::ConvertTo(kFloats, later_ns(place)), all(kLightM));
   }
   [[nodiscard]] HWY_INLINE Floats range_m2(std::uint32_t place) const {
-    const Floats x_m = hn::Sub(hn::LoadU(kFloats, x_m_ + place), all(from_.x_m));
-    const Floats y_m = hn::Sub(hn::LoadU(kFloats, y_m_ + place), all(from_.y_m));
-    const Floats z_m = hn::Sub(hn::LoadU(kFloats, z_m_ + place), all(from_.z_m));
+    const Floats x_m = hn::Sub(hn::LoadU(kFloats, x_m_ + place), all(from_.place_m.x()));
+    const Floats y_m = hn::Sub(hn::LoadU(kFloats, y_m_ + place), all(from_.place_m.y()));
+    const Floats z_m = hn::Sub(hn::LoadU(kFloats, z_m_ + place), all(from_.place_m.z()));
     return hn::Add(hn::Add(square(x_m), square(y_m)), square(z_m));
   }
 
-  // `test` is given the light's way since that time, and the square of the range.
-  template <class Test>
-  HWY_INLINE Scanned list(std::uint32_t first, const Test& test, std::uint32_t* found) const {
-    Scanned scanned{0, first};
-    for (std::uint32_t place = first; scanned.end == place; place += width()) {
+  [[nodiscard]] HWY_INLINE Floats miss_m(std::uint32_t place) const {
+    return hn::Abs(
+        hn::Sub(later_m(place), hn::Mul(hn::Sqrt(range_m2(place)), all(from_.slowness))));
+  }
+
+  // Gives `visit` each register's first place, and which of its rows came in time.
+  // Returns the first place that did not.
+  template <class Visit>
+  HWY_INLINE std::uint32_t each(Stretch places, Visit&& visit,
+                                std::int32_t within_ns = kLongestFlightNs) const {
+    for (std::uint32_t place = places.first;; place += width()) {
       const auto in_time =
-          hn::RebindMask(kFloats, hn::Lt(later_ns(place), hn::Set(kWholes, kLongestFlightNs)));
-      scanned.found +=
-          put(places_from(place), hn::And(in_time, test(later_m(place), range_m2(place))),
-              found + scanned.found);
-      scanned.end += static_cast<std::uint32_t>(hn::CountTrue(kFloats, in_time));
+          hn::And(hn::RebindMask(kFloats, hn::Lt(later_ns(place), hn::Set(kWholes, within_ns))),
+                  hn::FirstN(kFloats, places.end - place));
+      visit(place, in_time);
+      if (const std::uint32_t count = count_of(in_time); count < width()) {
+        return place + count;
+      }
     }
-    return scanned;
   }
 
  private:
@@ -136,79 +95,181 @@ class View {
   Sending from_;
 };
 
-struct Fits {
-  float slowness2;
-  float tolerance_m;
-
-  HWY_INLINE auto operator()(Floats later_m, Floats range_m2) const {
-    const Floats least_m = hn::Max(hn::Sub(later_m, all(tolerance_m)), all(0));
-    const Floats most_m = hn::Max(hn::Add(later_m, all(tolerance_m)), all(0));
-    const Floats path_m2 = hn::Mul(range_m2, all(slowness2));
-    return hn::And(hn::Ge(path_m2, square(least_m)), hn::Lt(path_m2, square(most_m)));
-  }
-};
-
-Scanned fitting(const Columns& columns, std::uint32_t first, const Sending& sending,
+Scanned fitting(const Columns& columns, Stretch places, const Sending& sending,
                 std::uint32_t* found) {
-  return View(columns, sending)
-      .list(first, Fits{sending.slowness * sending.slowness, sending.tolerance_m}, found);
+  const View view(columns, sending);
+  const Floats tolerance_m = all(sending.tolerance_m);
+  std::uint32_t count = 0;
+  const std::uint32_t end = view.each(places, [&](std::uint32_t place, Passed in_time) HWY_ATTR {
+    count += put(places_from(place), hn::And(in_time, hn::Lt(view.miss_m(place), tolerance_m)),
+                 found + count);
+  });
+  return {count, end};
 }
 
-struct IsCompany {
+std::uint32_t take(Columns& columns, Stretch places, const Sending& sending) {
+  const View view(columns, sending);
+  const Floats tolerance_m = all(sending.tolerance_m);
+  float* const x_m = columns.x_m.data();
+  std::uint32_t count = 0;
+  view.each(places, [&](std::uint32_t place, Passed in_time) HWY_ATTR {
+    const auto fits = hn::And(in_time, hn::Lt(view.miss_m(place), tolerance_m));
+    hn::StoreU(hn::IfThenElse(fits, all(Columns::kTakenM), hn::LoadU(kFloats, x_m + place)),
+               kFloats, x_m + place);
+    count += count_of(fits);
+  });
+  return count;
+}
+
+Turnout tally(const Columns& columns, Stretch places, const Sending& sending,
+              std::int32_t within_ns) {
+  const View view(columns, sending);
+  const Floats tolerance_m = all(sending.tolerance_m);
+  Turnout counts;
+  const std::uint32_t end = view.each(
+      places,
+      [&](std::uint32_t place, Passed in_time) HWY_ATTR {
+        const Floats miss_m = hn::IfThenElse(in_time, view.miss_m(place), all(Columns::kTakenM));
+        counts.exact += count_of(hn::Lt(miss_m, all(Turnout::kExactM)));
+        counts.fitting += count_of(hn::Lt(miss_m, tolerance_m));
+        counts.near += count_of(hn::Lt(miss_m, all(Turnout::kNearM)));
+      },
+      within_ns);
+  counts.scanned = end - places.first;
+  return counts;
+}
+
+std::uint32_t close_ones(const Columns& columns, Stretch places,
+                         std::span<const std::uint32_t> group, std::int32_t within_ns) {
+  const std::uint32_t end_ns = columns.at_ns[group.back()] + within_ns;
+  std::uint32_t count = 0;
+  for (std::uint32_t place = places.first;
+       place < places.end && columns.ns_after(end_ns, place) < 0; place += width()) {
+    const auto at_ns = hn::LoadU(kPlaces, &columns.at_ns[place]);
+    const auto stations = hn::LoadU(kPlaces, &columns.station[place]);
+    const auto is_free = hn::RebindMask(kPlaces, are_free(columns, place, places.end));
+    for (const std::uint32_t member : group) {
+      const auto since_ns = hn::Sub(at_ns, hn::Set(kPlaces, columns.at_ns[member] - within_ns));
+      const auto is_close = hn::And(hn::Lt(since_ns, hn::Set(kPlaces, 2 * within_ns)),
+                                    hn::Eq(stations, hn::Set(kPlaces, columns.station[member])));
+      count += count_of(hn::RebindMask(kFloats, hn::And(is_free, is_close)));
+    }
+  }
+  return count;
+}
+
+Scanned company(const Columns& columns, Stretch places, std::uint32_t seed, float farthest_m,
+                std::uint32_t* found) {
   // For noise and multipath, when the aircraft is in line with two stations.
-  static constexpr float kSlackM = 150;
-  static constexpr float kPerSlowness = 0.9997F;
-  static constexpr auto kFarthestM2 = static_cast<float>(kFarthestHearingM * kFarthestHearingM);
+  constexpr float kSlackM = 150;
+  constexpr float kPerSlowness = 0.9997F;
 
-  HWY_INLINE auto operator()(Floats later_m, Floats baseline_m2) const {
-    const Floats least_m =
-        hn::Max(hn::Sub(hn::Mul(hn::Abs(later_m), all(kPerSlowness)), all(kSlackM)), all(0));
-    return hn::And(hn::Le(square(least_m), baseline_m2), hn::Lt(baseline_m2, all(kFarthestM2)));
-  }
-};
-
-Scanned company(const Columns& columns, std::uint32_t first, std::uint32_t seed,
-                std::uint32_t* found) {
-  return View(columns, seed).list(first, IsCompany(), found);
+  const View view(columns, seed);
+  std::uint32_t count = 0;
+  const std::uint32_t end = view.each(
+      places,
+      [&](std::uint32_t place, Passed in_time) HWY_ATTR {
+        const Floats baseline_m2 = view.range_m2(place);
+        const Floats least_m =
+            hn::Max(hn::Sub(hn::Mul(hn::Abs(view.later_m(place)), all(kPerSlowness)), all(kSlackM)),
+                    all(0));
+        const auto can_be = hn::And(hn::Le(square(least_m), baseline_m2),
+                                    hn::Lt(baseline_m2, all(farthest_m * farthest_m)));
+        count += put(places_from(place), hn::And(in_time, can_be), found + count);
+      },
+      static_cast<std::int32_t>((farthest_m + 2 * kSlackM) / kLightM));
+  return {count, end};
 }
 
-Opening opening(const Columns& columns, std::uint32_t first, std::uint32_t end,
-                std::uint32_t others) {
-  // A reply's first arrivals are sought among so many receptions, and at stations so near the
-  // first. Among more, or farther away, some would be another aircraft's.
-  constexpr std::uint32_t kSoughtAmong = 64;
-  constexpr float kFarthestM = 200'000;
-  static_assert(kSoughtAmong + hn::MaxLanes(kFloats) <= kScanOverrun);
+constexpr hn::CappedTag<std::uint16_t, 2 * kWidestScan> kStations;
+constexpr std::uint32_t kFollowers = 3;
+constexpr std::uint32_t kEarCount = kNoEars.size();
 
-  for (std::uint32_t place = first; place < end; place += width()) {
-    const auto span_ns =
-        hn::BitCast(kWholes, hn::Sub(hn::LoadU(kPlaces, &columns.at_ns[place + others]),
-                                     hn::LoadU(kPlaces, &columns.at_ns[place])));
-    const auto is_close =
-        hn::Lt(span_ns, hn::Set(kWholes, static_cast<std::int32_t>(kFarthestM / kLightM)));
-    const auto is_free =
-        hn::Lt(hn::LoadU(kFloats, &columns.x_m[place]), all(Columns::kOutInSpaceM));
-    for (std::uint32_t seeds = bits_of(hn::And(hn::And(is_free, hn::FirstN(kFloats, end - place)),
-                                               hn::RebindMask(kFloats, is_close)));
-         seeds != 0; seeds &= seeds - 1) {
-      Opening found{place + static_cast<std::uint32_t>(std::countr_zero(seeds))};
-      const View view(columns, found.seed);
-      for (std::uint32_t next = 0; next < kSoughtAmong; next += width()) {
-        if (next == kSoughtAmong / 2 && hwy::PopCount(found.others) >= 2 * others) {
-          break;
-        }
-        const Floats baseline_m2 = view.range_m2(found.seed + 1 + next);
-        const auto can_be =
-            hn::And(hn::Lt(square(view.later_m(found.seed + 1 + next)), baseline_m2),
-                    hn::Lt(baseline_m2, all(kFarthestM * kFarthestM)));
-        found.others |= std::uint64_t{bits_of(can_be)} << next;
+// A bit for each ear of kWidestScan rows. It is set if `test` passes that station.
+template <class Test>
+HWY_INLINE std::uint64_t ear_bits(const Ears* ears, const Test& test) {
+  std::uint64_t all_bits = 0;
+#pragma GCC unroll 4
+  for (std::uint32_t ear = 0; ear < kWidestScan * kEarCount; ear += hn::Lanes(kStations)) {
+    std::uint64_t bits = 0;
+    hn::StoreMaskBits(kStations, test(hn::LoadU(kStations, ears->data() + ear)),
+                      reinterpret_cast<std::uint8_t*>(&bits));
+    all_bits |= bits << ear;
+  }
+  return all_bits;
+}
+
+HWY_INLINE auto are_at(hn::Vec<decltype(kStations)> ears, std::uint32_t station) {
+  return hn::Eq(ears, hn::Set(kStations, static_cast<std::uint16_t>(station)));
+}
+
+// In a long run most receptions that are left are strays, with few near them in space and time.
+HWY_INLINE bool is_stray(const Columns& columns, std::uint32_t seed, std::uint32_t end) {
+  constexpr std::uint32_t kSoughtAmong = 32;
+  constexpr float kNearM = 250'000;
+  constexpr auto kSoonNs = static_cast<std::int32_t>(kNearM / kLightM / 4);
+
+  if (seed + kSoughtAmong >= end) {
+    return false;
+  }
+  const View view(columns, seed);
+  std::uint32_t count = 0;
+  for (std::uint32_t place = seed + 1; place <= seed + kSoughtAmong; place += width()) {
+    const Floats baseline_m2 = view.range_m2(place);
+    count += count_of(hn::And(hn::Lt(square(view.later_m(place)), baseline_m2),
+                              hn::Lt(baseline_m2, all(kNearM * kNearM))));
+  }
+  const bool is_in_throng = columns.ns_after(columns.at_ns[seed], seed + kSoughtAmong) < kSoonNs;
+  return count + (is_in_throng ? 2 : 0) < kFollowers;
+}
+
+Scanned at_an_ear(const Columns& columns, Stretch places, std::span<const Ears> ears,
+                  std::uint32_t* found) {
+  const std::uint32_t end = std::max(places.end, kFollowers) - kFollowers;
+  for (std::uint32_t place = places.first; place < end; place += width()) {
+    for (std::uint32_t seeds = bits_of(are_free(columns, place, end)); seeds != 0;
+         seeds &= seeds - 1) {
+      const std::uint32_t seed = place + std::countr_zero(seeds);
+      if (is_stray(columns, seed, places.end)) {
+        continue;
       }
-      if (hwy::PopCount(found.others) >= others) {
-        return found;
+      const std::uint32_t station = columns.station[seed];
+      std::uint32_t count = 0;
+      for (std::uint32_t row = 0; row < ears.size(); row += kWidestScan) {
+        for (std::uint64_t bits = ear_bits(
+                 &ears[row], [station](auto some) HWY_ATTR { return are_at(some, station); });
+             bits != 0; bits &= bits - 1) {
+          found[count++] = row + std::countr_zero(bits) / kEarCount;
+        }
+      }
+      if (count > 0) {
+        return {count, seed};
       }
     }
   }
-  return {end};
+  return {0, places.end};
+}
+
+std::size_t with_ears(const Columns& columns, std::span<const std::uint32_t> group,
+                      std::span<const Ears> ears, int fewest) {
+  static_assert(kEarCount == 4);
+  constexpr std::uint64_t kOnes = 0x1111'1111'1111'1111;
+  const auto are_heard = [&](auto some) HWY_ATTR {
+    auto is_heard = hn::FirstN(kStations, 0);
+    for (const std::uint32_t place : group) {
+      is_heard = hn::Or(is_heard, are_at(some, columns.station[place]));
+    }
+    return is_heard;
+  };
+  std::size_t count = 0;
+  for (std::uint32_t row = 0; row < ears.size(); row += kWidestScan) {
+    // Each row's sum is in four bits, of which the top one is then set from `fewest` on.
+    const std::uint64_t bits = ear_bits(&ears[row], are_heard);
+    const std::uint64_t sums =
+        (bits & kOnes) + (bits >> 1 & kOnes) + (bits >> 2 & kOnes) + (bits >> 3 & kOnes);
+    count += hwy::PopCount((sums + (8 - fewest) * kOnes) & 8 * kOnes);
+  }
+  return count;
 }
 
 // The spare bits keep each axis from borrowing from the next.
@@ -248,46 +309,67 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace wam::engine {
 
-HWY_EXPORT(earliest);
 HWY_EXPORT(fitting);
 HWY_EXPORT(company);
-HWY_EXPORT(opening);
+HWY_EXPORT(free_places);
+HWY_EXPORT(take);
+HWY_EXPORT(tally);
+HWY_EXPORT(close_ones);
+HWY_EXPORT(at_an_ear);
+HWY_EXPORT(with_ears);
 HWY_EXPORT(near);
 HWY_EXPORT(greatest);
 
-void take_earliest(WaitingColumns& all, Ages ages, WaitingColumns& early, SortKey* keys) {
-  WAM_WIDEST(earliest)(all, ages, early, keys);
+void Columns::resize(std::size_t rows) {
+  const auto grow = [rows](auto&... lists) { (lists.resize(rows + 2 * kWidestScan), ...); };
+  grow(at_ns, x_m, y_m, z_m, station);
 }
 
-void Columns::make_room(std::size_t rows) {
-  if (const std::size_t room = rows + kScanOverrun; at_ns.size() < room) {
-    const auto grow = [room](auto&... lists) { (lists.resize(room), ...); };
-    grow(at_ns, x_m, y_m, z_m);
-  }
+std::size_t list_free(const Columns& columns, Stretch places, std::uint32_t* found) {
+  return WAM_WIDEST(free_places)(columns, places, found);
 }
 
-Scanned list_fitting(const Columns& columns, std::uint32_t first, const Sending& sending,
+std::uint32_t take_fitting(Columns& columns, Stretch places, const Sending& sending) {
+  return WAM_WIDEST(take)(columns, places, sending);
+}
+
+Turnout tally_of(const Columns& columns, Stretch places, const Sending& sending,
+                 std::int32_t within_ns) {
+  return WAM_WIDEST(tally)(columns, places, sending, within_ns);
+}
+
+std::uint32_t count_close(const Columns& columns, Stretch places,
+                          std::span<const std::uint32_t> group, std::int32_t within_ns) {
+  return WAM_WIDEST(close_ones)(columns, places, group, within_ns);
+}
+
+Scanned list_fitting(const Columns& columns, Stretch places, const Sending& sending,
                      std::uint32_t* found) {
-  return WAM_WIDEST(fitting)(columns, first, sending, found);
+  return WAM_WIDEST(fitting)(columns, places, sending, found);
 }
 
-Scanned list_company(const Columns& columns, std::uint32_t first, std::uint32_t seed,
+Scanned list_company(const Columns& columns, Stretch places, std::uint32_t seed, float farthest_m,
                      std::uint32_t* found) {
-  return WAM_WIDEST(company)(columns, first, seed, found);
+  return WAM_WIDEST(company)(columns, places, seed, farthest_m, found);
 }
 
-Opening next_opening(const Columns& columns, std::uint32_t first, std::uint32_t end,
-                     std::uint32_t others) {
-  return WAM_WIDEST(opening)(columns, first, end, others);
+Scanned next_at_an_ear(const Columns& columns, Stretch places, std::span<const Ears> ears,
+                       std::uint32_t* found) {
+  return WAM_WIDEST(at_an_ear)(columns, places, ears, found);
 }
 
-Cell cell_of(float x_m, float y_m, float z_m) {
+std::size_t count_with_ears(const Columns& columns, std::span<const std::uint32_t> group,
+                            std::span<const Ears> ears, int fewest) {
+  return WAM_WIDEST(with_ears)(columns, group, ears, fewest);
+}
+
+Cell cell_of(const Eigen::Vector3f& place_m) {
   const auto steps = [](float along_m) -> Cell {
     constexpr float kFarthestM = 1 << 24;
     const float from_end_m = std::abs(along_m) < kFarthestM ? along_m + kFarthestM : 0;
     return static_cast<Cell>(from_end_m * (kNearSteps / kNearCellM)) % (1 << (kCellBits - 1));
   };
-  return steps(x_m) | steps(y_m) << kCellBits | steps(z_m) << 2 * kCellBits;
+  return steps(place_m.x()) | steps(place_m.y()) << kCellBits | steps(place_m.z()) << 2 * kCellBits;
 }
 
 std::size_t list_near(std::span<const Cell> cells, Cell cell, std::uint32_t* found) {

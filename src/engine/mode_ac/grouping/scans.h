@@ -2,65 +2,50 @@
 // that this processor has. Each answer rests on one row alone, so the width changes none.
 #pragma once
 
-#include <algorithm>
+#include <Eigen/Core>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <vector>
 
-#include "engine/calibration/station_rows.h"
 #include "engine/mode_ac/grouping/flight.h"
-#include "engine/mode_ac/grouping/waiting.h"
 
 namespace wam::engine {
 
 // A scan may read so many rows past the last, and write so many past its answer.
 constexpr std::size_t kWidestScan = 16;
-constexpr std::size_t kScanOverrun = 5 * kWidestScan;
 
-// From the top: a code, 32 bits of time, and a row.
-using SortKey = std::uint64_t;
-constexpr int kRowBits = 20;
-
-struct Ages {
-  std::uint32_t oldest_ns = 0;
-  std::uint32_t early_ns = 0;  // These two are ends, counted from the first.
-  std::uint32_t latest_ns = 0;
-};
-// Moves the early ones of `all` to `early`, and gives each a key. Drops those outside `ages`.
-void take_earliest(WaitingColumns& all, Ages ages, WaitingColumns& early, SortKey* keys);
-
-// Receptions by rising time, and where their stations stand. A row's number is its *place*.
+// Receptions by code and time, and where their stations stand. A row's number is its *place*.
 struct Columns {
-  // A taken reception's station is moved here, where nothing that is asked for fits it.
-  static constexpr float kOutInSpaceM = 1e9F;
+  // The station of a reception that is taken is moved here, where nothing fits it.
+  static constexpr float kTakenM = 1e9F;
 
-  std::vector<std::uint32_t> at_ns;  // Only differences count, so they may wrap round.
+  std::vector<std::uint32_t> at_ns;  // Only differences count.
   std::vector<float> x_m;
   std::vector<float> y_m;
   std::vector<float> z_m;
+  std::vector<std::uint32_t> station;  // Its StationIndex.
 
-  void make_room(std::size_t rows);
-  void set(std::size_t place, std::uint32_t ns, const PlaceRow& station) {
-    at_ns[place] = ns;
-    x_m[place] = station.x_m;
-    y_m[place] = station.y_m;
-    z_m[place] = station.z_m;
-  }
-  // Call once they are all set. Only next_opening() needs the whole overrun.
-  void close(std::size_t rows, std::size_t overrun = kWidestScan) {
-    std::fill_n(&at_ns[rows], overrun, at_ns[rows - 1] + 4 * kLongestFlight.count());
-    std::fill_n(&x_m[rows], overrun, kOutInSpaceM);
-  }
+  void resize(std::size_t rows);  // With room for a scan past them.
 
-  void take(std::size_t place) { x_m[place] = kOutInSpaceM; }
-  [[nodiscard]] bool is_free(std::size_t place) const { return x_m[place] != kOutInSpaceM; }
+  [[nodiscard]] bool is_free(std::size_t place) const { return x_m[place] < kTakenM; }
   [[nodiscard]] std::int32_t ns_after(std::uint32_t ns, std::size_t place) const {
     return static_cast<std::int32_t>(at_ns[place] - ns);
   }
 };
 
-// A scan lists, from `first` on, the places that pass among those up to a reply's flight after some
+// Some places that follow each other.
+struct Stretch {
+  std::uint32_t first = 0;
+  std::uint32_t end = 0;
+
+  [[nodiscard]] std::uint32_t size() const { return end - first; }
+};
+
+[[nodiscard]] std::size_t list_free(const Columns& columns, Stretch places, std::uint32_t* found);
+
+// A scan lists the places of one code that pass, among those up to a reply's flight after some
 // time. `found` has room for every row, and the overrun.
 struct Scanned {
   std::uint32_t found = 0;
@@ -70,26 +55,50 @@ struct Scanned {
 // Where and when a reply may have been sent.
 struct Sending {
   std::uint32_t at_ns = 0;
-  float x_m = 0;
-  float y_m = 0;
-  float z_m = 0;
+  Eigen::Vector3f place_m = Eigen::Vector3f::Zero();
   float slowness = 1;
-  float tolerance_m = 0;
+  float tolerance_m = 0;  // How far an arrival may be from what this predicts.
 };
-[[nodiscard]] Scanned list_fitting(const Columns& columns, std::uint32_t first,
-                                   const Sending& sending, std::uint32_t* found);
-
-// Those that light could have reached from wherever it reached `seed`.
-[[nodiscard]] Scanned list_company(const Columns& columns, std::uint32_t first, std::uint32_t seed,
+[[nodiscard]] Scanned list_fitting(const Columns& columns, Stretch places, const Sending& sending,
                                    std::uint32_t* found);
 
-// The next free reception that is closely followed by `others` or more that can be of its reply.
-struct Opening {
-  std::uint32_t seed = 0;    // `end` if there is none.
-  std::uint64_t others = 0;  // Bit 0 is for the place after it.
+// Takes them instead, and returns how many.
+std::uint32_t take_fitting(Columns& columns, Stretch places, const Sending& sending);
+
+// How many receptions agree with a Sending. Each count includes the one before.
+struct Turnout {
+  static constexpr float kExactM = 30;
+  static constexpr float kNearM = 3000;
+
+  std::uint32_t exact = 0;
+  std::uint32_t fitting = 0;
+  std::uint32_t near = 0;
+  std::uint32_t scanned = 0;
 };
-[[nodiscard]] Opening next_opening(const Columns& columns, std::uint32_t first, std::uint32_t end,
-                                   std::uint32_t others);
+[[nodiscard]] Turnout tally_of(const Columns& columns, Stretch places, const Sending& sending,
+                               std::int32_t within_ns);
+
+// Counts the free receptions at the station of each of `group` that are within
+// that time of it. `group` is by rising time.
+[[nodiscard]] std::uint32_t count_close(const Columns& columns, Stretch places,
+                                        std::span<const std::uint32_t> group,
+                                        std::int32_t within_ns);
+
+// Those that light could have reached from wherever it reached `seed`, up to so far from it.
+[[nodiscard]] Scanned list_company(const Columns& columns, Stretch places, std::uint32_t seed,
+                                   float farthest_m, std::uint32_t* found);
+
+// Different stations, by StationIndex. A list of these is followed by kWidestScan of kNoEars.
+using Ears = std::array<std::uint16_t, 4>;
+constexpr Ears kNoEars{UINT16_MAX, UINT16_MAX, UINT16_MAX, UINT16_MAX};
+// Ends at the first free place that three more follow, and whose station is among `ears`. Lists the
+// rows of those.
+[[nodiscard]] Scanned next_at_an_ear(const Columns& columns, Stretch places,
+                                     std::span<const Ears> ears, std::uint32_t* found);
+// How many rows have `fewest` or more of the stations of `group`.
+[[nodiscard]] std::size_t count_with_ears(const Columns& columns,
+                                          std::span<const std::uint32_t> group,
+                                          std::span<const Ears> ears, int fewest);
 
 // A rough place, which comes round again every 2,000 km: ten bits for each axis, of which one is
 // spare.
@@ -97,7 +106,7 @@ using Cell = std::uint32_t;
 constexpr int kCellBits = 10;
 constexpr Cell kNearSteps = 3;
 constexpr float kNearCellM = 12'000;
-[[nodiscard]] Cell cell_of(float x_m, float y_m, float z_m);
+[[nodiscard]] Cell cell_of(const Eigen::Vector3f& place_m);
 // Lists the rows of all within kNearCellM of `cell`, and a few more. The overrun must be readable.
 [[nodiscard]] std::size_t list_near(std::span<const Cell> cells, Cell cell, std::uint32_t* found);
 

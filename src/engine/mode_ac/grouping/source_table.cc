@@ -1,10 +1,12 @@
 #include "engine/mode_ac/grouping/source_table.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/container/small_vector.hpp>
 #include <functional>
 
 #include "engine/prefetch.h"
+#include "engine/search.h"
 #include "engine/select.h"
 #include "geo/maths.h"
 
@@ -14,16 +16,13 @@ namespace {
 // Four times what the busiest lane holds for a continent with dense radio.
 constexpr std::size_t kMostSources = 20'000;
 
-// The processor fetches the rest of a list by itself.
-template <class T>
-void prefetch_start(const std::vector<T>& list, std::size_t count) {
-  constexpr std::size_t kMostBytes = 1024;
-  prefetch(std::span(list.data(), std::min(count, kMostBytes / sizeof(T))));
+SourceTable::Row* room_for(std::size_t rows) {
+  thread_local std::vector<SourceTable::Row> room;
+  room.resize(std::max(room.size(), rows + kWidestScan));
+  return room.data();
 }
 
-Cell cell_at(const Eigen::Vector3f& place_m) {
-  return cell_of(place_m.x(), place_m.y(), place_m.z());
-}
+Cell cell_at(const Source& source) { return cell_of(source.position_at(source.time())); }
 
 }  // namespace
 
@@ -37,147 +36,135 @@ bool SourceTable::follow(const Sites& sites) {
   return false;
 }
 
-void SourceTable::index(Shelf& shelf, std::size_t row) const {
-  const Source& source = shelf.sources[row];
-  Key& key = row < shelf.keys.size() ? shelf.keys[row] : shelf.keys.emplace_back();
-  key.fill(static_cast<std::uint16_t>(station_count_));
-  std::ranges::copy(source.ears(), key.begin());
-  shelf.cells.resize(shelf.keys.size() + kScanOverrun);
-  shelf.cells[row] = cell_at(source.last_position_m());
+void SourceTable::Shelf::resize(std::size_t count) {
+  sources.resize(count);
+  ears.resize(count);
+  ears.resize(count + kWidestScan, kNoEars);
+  cells.resize(count + kWidestScan);
 }
 
-void SourceTable::index_all(Shelf& shelf) const {
-  shelf.keys.clear();
-  for (std::size_t row = 0; row < shelf.sources.size(); ++row) {
-    index(shelf, row);
-  }
+std::size_t SourceTable::shelf_for(Code code) const {
+  return count_before(codes_, code, std::identity{});
 }
 
 void SourceTable::open(Code code) {
   open_code_ = code;
-  open_ = count_before(codes_, code, std::identity{});
+  const std::size_t shelf = shelf_for(code);
+  open_ = shelf < codes_.size() && codes_[shelf] == code ? &shelves_[shelf] : nullptr;
 }
 
-std::size_t SourceTable::count() const {
-  return has_open_shelf() ? shelves_[open_].sources.size() : 0;
+SourceTable::Seed SourceTable::next_seed(const Burst& burst, std::uint32_t first) const {
+  if (count() == 0) {
+    return {burst.run().end};
+  }
+  Row* const rows = room_for(count());
+  const Scanned scanned =
+      next_at_an_ear(burst.columns(), {first, burst.run().end}, open_->all_ears(), rows);
+  for (const Row row : std::span(rows, scanned.found)) {
+    prefetch_line(&open_->sources[row]);
+  }
+  return {scanned.end, {rows, scanned.found}};
 }
 
-std::span<Source* const> SourceTable::heard_by(const Burst& burst) {
-  if (!has_open_shelf()) {
-    return {};
+std::size_t SourceTable::count_heard(const Burst& burst, Places group, int fewest) const {
+  if (count() == 0) {
+    return 0;
   }
-  std::vector<Source>& sources = shelves_[open_].sources;
-  thread_local std::vector<Source*> room;
-  room.resize(std::max(room.size(), sources.size()));
-  Source** const chosen = room.data();
-  std::size_t count = 0;
-  const Key* key = shelves_[open_].keys.data();
-  for (Source& source : sources) {
-    std::size_t present = 0;
-#pragma GCC unroll 8
-    for (const StationIndex ear : *key++) {
-      present += static_cast<std::size_t>(burst.last_at(ear) != Burst::kNowhere);
-    }
-    chosen[count] = &source;
-    count += static_cast<std::size_t>(present >= Source::kFewestAgreeing);
-  }
-  for (const Source* source : std::span(chosen, count)) {
-    prefetch_value(*source);
-  }
-  return {chosen, count};
+  return count_with_ears(burst.columns(), group.first(std::min(group.size(), kMostHearings)),
+                         open_->all_ears(), fewest);
 }
 
-Source* SourceTable::nearest(NetworkTime time, const Ecef& position, double height_sigma_m) {
-  // No source flies further, or is further misplaced, while it lasts.
-  constexpr float kFarM = 10'000;
-  static_assert(kFarM < kNearCellM);
-
-  if (!has_open_shelf()) {
-    return nullptr;
+std::optional<SourceTable::Row> SourceTable::nearest(NetworkTime time,
+                                                     const Eigen::Vector3f& position,
+                                                     double height_sigma_m) const {
+  if (count() == 0) {
+    return std::nullopt;
   }
-  Shelf& shelf = shelves_[open_];
-  const Eigen::Vector3f rough = position.cast<float>();
-  thread_local std::vector<std::uint32_t> room;
-  room.resize(std::max(room.size(), shelf.cells.size()));
-  const std::span rows(
-      room.data(), list_near({shelf.cells.data(), shelf.keys.size()}, cell_at(rough), room.data()));
-  for (const std::uint32_t row : rows) {
-    prefetch_value(shelf.sources[row]);
+  Row* const room = room_for(count());
+  const std::span rows(room, list_near({open_->cells.data(), count()}, cell_of(position), room));
+  for (const Row row : rows) {
+    prefetch_line(&open_->sources[row]);
   }
-  Source* best = nullptr;
+  std::optional<Row> best;
   double least = 1;
-  for (const std::uint32_t row : rows) {
-    Source& source = shelf.sources[row];
+  for (const Row row : rows) {
+    const Source& source = open_->sources[row];
     const double apart = (source.position_at(time) - position).squaredNorm() /
                          maths::square(source.tolerance_m(time) + height_sigma_m);
-    if (apart < least && (source.last_position_m() - rough).squaredNorm() < kFarM * kFarM) {
+    if (apart < least) {
       least = apart;
-      best = &source;
+      best = row;
     }
   }
   return best;
 }
 
-void SourceTable::refresh(const Source& source) {
-  index(shelves_[open_], static_cast<std::size_t>(&source - shelves_[open_].sources.data()));
-}
-
-Source* SourceTable::add() {
+std::optional<SourceTable::Row> SourceTable::add() {
   if (source_count_ >= kMostSources) {
-    return nullptr;
+    return std::nullopt;
   }
-  if (!has_open_shelf()) {
-    const auto place = static_cast<std::ptrdiff_t>(open_);
+  if (open_ == nullptr) {
+    const auto place = static_cast<std::ptrdiff_t>(shelf_for(open_code_));
     codes_.insert(codes_.begin() + place, open_code_);
-    shelves_.emplace(shelves_.begin() + place);
+    open_ = &*shelves_.emplace(shelves_.begin() + place);
   }
   ++source_count_;
-  Source& source = shelves_[open_].sources.emplace_back();
-  refresh(source);
-  return &source;
+  open_->resize(count() + 1);
+  return count() - 1;
+}
+
+Source& SourceTable::update(Row row, NetworkTime time, const Fix& fix, const Group& group,
+                            Air air) {
+  Source& source = open_->sources[row];
+  source.update(time, fix, air);
+  open_->cells[row] = cell_at(source);
+  for (std::size_t ear = 0; ear < kNoEars.size(); ++ear) {
+    open_->ears[row][ear] = static_cast<std::uint16_t>(group[ear].station);
+  }
+  return source;
 }
 
 void SourceTable::prefetch() const { engine::prefetch(std::span(codes_)); }
 
-void SourceTable::prefetch_shelves(std::span<const Code> codes, const auto& each) const {
-  constexpr std::size_t kFewSources = 3;
+void SourceTable::prefetch_for(const Ripe& ripe, std::span<const Run> runs) const {
+  constexpr std::size_t kMostEars = 256;  // The processor fetches the rest of a list by itself.
 
-  boost::container::small_vector<const Shelf*, 64> wanted;
-  for (const Code code : codes) {
-    if (const std::size_t row = count_before(codes_, code, std::identity{});
-        row < codes_.size() && codes_[row] == code) {
-      prefetch_value(*wanted.emplace_back(&shelves_[row]));
+  boost::container::small_vector<std::pair<const Shelf*, std::size_t>, 64> wanted;
+  for (auto run = runs.begin(); run != runs.end();) {
+    const Code code = ripe.code(run->first);
+    std::size_t receptions = 0;
+    for (; run != runs.end() && ripe.code(run->first) == code; ++run) {
+      receptions += run->free;
+    }
+    if (const auto shelf = place_in(codes_, code)) {
+      prefetch_value(*wanted.emplace_back(&shelves_[*shelf], receptions).first);
     }
   }
-  for (const Shelf* shelf : wanted) {
-    each(*shelf);
-    if (shelf->sources.size() <= kFewSources) {
+  for (const auto& [shelf, receptions] : wanted) {
+    engine::prefetch(std::span(shelf->ears).first(std::min(shelf->ears.size(), kMostEars)));
+    if (shelf->sources.size() <= receptions) {
       engine::prefetch(std::span(shelf->sources));
     }
   }
-}
-
-void SourceTable::prefetch_for_nearest(std::span<const Code> codes) const {
-  prefetch_shelves(codes,
-                   [](const Shelf& shelf) { prefetch_start(shelf.cells, shelf.keys.size()); });
-}
-
-void SourceTable::prefetch_for_bursts(std::span<const Code> codes) const {
-  prefetch_shelves(codes,
-                   [](const Shelf& shelf) { prefetch_start(shelf.keys, shelf.keys.size()); });
 }
 
 // An empty shelf stays, since a lane has only some forty codes.
 void SourceTable::expire(NetworkTime now) {
   source_count_ = 0;
   for (Shelf& shelf : shelves_) {
-    const auto is_old = [now](const Source& source) {
-      return std::chrono::abs(now - source.time()) > Source::kLasts;
-    };
-    if (std::erase_if(shelf.sources, is_old) > 0) {
-      index_all(shelf);
+    std::size_t count = shelf.sources.size();
+    for (std::size_t row = count; row-- > 0;) {
+      if (std::chrono::abs(now - shelf.sources[row].time()) > Source::kLasts) {
+        --count;
+        shelf.ears[row] = shelf.ears[count];
+        shelf.cells[row] = shelf.cells[count];
+        shelf.sources[row] = shelf.sources[count];
+      }
     }
-    source_count_ += shelf.sources.size();
+    if (count < shelf.sources.size()) {
+      shelf.resize(count);
+    }
+    source_count_ += count;
   }
 }
 
@@ -185,6 +172,7 @@ void SourceTable::write(serial::Writer& writer) const {
   writer.put(std::tie(revision_, station_count_, codes_));
   for (const Shelf& shelf : shelves_) {
     writer.put(shelf.sources);
+    writer.raw(shelf.ears.data(), shelf.all_ears().size_bytes());
   }
 }
 
@@ -199,14 +187,10 @@ void SourceTable::read(serial::Reader& reader) {
   shelves_.resize(codes_.size());
   for (Shelf& shelf : shelves_) {
     reader.get(shelf.sources);
-    index_all(shelf);
+    shelf.resize(shelf.sources.size());
+    reader.raw(shelf.ears.data(), shelf.all_ears().size_bytes());
+    std::ranges::transform(shelf.sources, shelf.cells.begin(), cell_at);
     source_count_ += shelf.sources.size();
-    for (const Source& source : shelf.sources) {
-      if (std::ranges::any_of(source.ears(),
-                              [this](StationIndex ear) { return ear >= station_count_; })) {
-        reader.fail();
-      }
-    }
   }
 }
 

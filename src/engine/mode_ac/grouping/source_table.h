@@ -1,12 +1,14 @@
-// The sources of all of a lane's codes.
+// The sources of all of a lane's codes. Each is filed under its *ears*: the first stations to hear
+// its last plot.
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/serial.h"
+#include "engine/mode_ac/grouping/plotting.h"
 #include "engine/mode_ac/grouping/source.h"
 #include "radio/mode_ac.h"
 
@@ -15,31 +17,38 @@ namespace wam::engine {
 // A plain value that serial.h can encode.
 class SourceTable {
  public:
+  using Row = std::uint32_t;  // Among the sources of one code, until they expire.
+
   // Call in each tick before any use. Forgets all and returns false if the network description
   // has been edited.
   [[nodiscard]] bool follow(const Sites& sites);
 
   // What the calls below are about, until the next call.
   void open(Code code);
-  [[nodiscard]] std::size_t count() const;
+  [[nodiscard]] std::size_t count() const { return open_ != nullptr ? open_->sources.size() : 0; }
+  [[nodiscard]] const Source& operator[](Row row) const { return open_->sources[row]; }
 
-  // Those that have three ears in the burst. The rest are not even fetched from memory. Valid until
-  // the next call on this thread.
-  [[nodiscard]] std::span<Source* const> heard_by(const Burst& burst);
-  // Null unless one may then have been at `position`.
-  [[nodiscard]] Source* nearest(NetworkTime time, const Ecef& position, double height_sigma_m);
+  // The first free reception from `first` on that has company and is at an ear, or the burst's end.
+  struct Seed {
+    std::uint32_t place = 0;
+    std::span<const Row> sources;  // Valid until the next call on this thread.
+  };
+  [[nodiscard]] Seed next_seed(const Burst& burst, std::uint32_t first) const;
+  // How many have `fewest` ears among the first stations of `group`.
+  [[nodiscard]] std::size_t count_heard(const Burst& burst, Places group, int fewest) const;
+  // Empty unless one may then have been at `position`.
+  [[nodiscard]] std::optional<Row> nearest(NetworkTime time, const Eigen::Vector3f& position,
+                                           double height_sigma_m) const;
 
-  // Call after updating one of them.
-  void refresh(const Source& source);
-
-  // Null if the table is full. The code's other sources may move.
-  Source* add();
+  // Empty if the table is full.
+  [[nodiscard]] std::optional<Row> add();
+  // `group` is the reply behind `fix`, by rising time.
+  Source& update(Row row, NetworkTime time, const Fix& fix, const Group& group, Air air);
 
   // Starts to fetch from memory what open() will need.
   void prefetch() const;
-  // And what nearest() or heard_by() will, for each of these rising codes.
-  void prefetch_for_nearest(std::span<const Code> codes) const;
-  void prefetch_for_bursts(std::span<const Code> codes) const;
+  // And what those runs will.
+  void prefetch_for(const Ripe& ripe, std::span<const Run> runs) const;
 
   void expire(NetworkTime now);
 
@@ -47,23 +56,17 @@ class SourceTable {
   void read(serial::Reader& reader);
 
  private:
-  // A source's ears, filled up with `station_count_`, which is at most 65,535. Every burst reads
-  // all of its code's.
-  using Key = std::array<std::uint16_t, Source::kMostEars>;
-
-  // One code's, side by side.
+  // One code's, side by side. The first two lists have the overrun of a scan.
   struct Shelf {
-    std::vector<Key> keys;
-    std::vector<Cell> cells;  // Where they last were, and the overrun of a scan.
+    std::vector<Ears> ears;
+    std::vector<Cell> cells;  // Where they last were.
     std::vector<Source> sources;
+
+    void resize(std::size_t count);
+    [[nodiscard]] std::span<const Ears> all_ears() const { return {ears.data(), sources.size()}; }
   };
 
-  void prefetch_shelves(std::span<const Code> codes, const auto& each) const;
-  void index(Shelf& shelf, std::size_t row) const;  // It may be one past the last so far.
-  void index_all(Shelf& shelf) const;
-  [[nodiscard]] bool has_open_shelf() const {
-    return open_ < codes_.size() && codes_[open_] == open_code_;
-  }
+  [[nodiscard]] std::size_t shelf_for(Code code) const;  // Where it is, or would go.
 
   std::uint32_t revision_ = 0;
   std::uint64_t station_count_ = 0;
@@ -71,7 +74,7 @@ class SourceTable {
   std::vector<Code> codes_;  // Rising, and side by side with the next.
   std::vector<Shelf> shelves_;
   Code open_code_ = 0;
-  std::size_t open_ = 0;  // Where that code's shelf is, or would go.
+  Shelf* open_ = nullptr;  // Null if that code has none.
 };
 
 }  // namespace wam::engine

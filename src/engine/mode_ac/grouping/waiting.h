@@ -12,13 +12,6 @@
 namespace wam::engine {
 
 struct Waiting {
-  enum class Stage : std::uint32_t {
-    kNew,       // Its turn is yet to come.
-    kDue,       // This is its turn.
-    kLeftOver,  // It has had its turn.
-    kGone,
-  };
-
   static constexpr int kCodeAt = 20;
   static constexpr int kBandCentiDb = 350;
   static_assert(NoiseBySignal::kBands == 16);
@@ -26,7 +19,6 @@ struct Waiting {
   std::uint32_t at_ns = 0;  // For grouping only: a group is calibrated afresh, with one table.
   std::uint32_t tag = 0;    // From the top: its code, its signal's band and its StationIndex.
   std::uint32_t stamp = 0;  // Twice the station's time, plus 1 with the ident pulse.
-  Stage stage = Stage::kNew;
 
   // `arrival` and `time` are the reception's, corrected and calibrated.
   [[nodiscard]] static Waiting of(const ModeAcReception& reception, std::uint32_t station,
@@ -57,12 +49,9 @@ struct Waiting {
            Duration{static_cast<std::int32_t>(stamp - (static_cast<std::uint32_t>(near.ns) << 1)) >>
                     1};
   }
-  [[nodiscard]] Duration after(const Waiting& other) const {
-    return after(NetworkTime{other.at_ns});
-  }
 };
 
-// Many of them, with no stage. Each column has room past the last.
+// Many of them. Each column has room past the last.
 struct WaitingColumns {
   std::vector<std::uint32_t> at_ns;
   std::vector<std::uint32_t> tag;

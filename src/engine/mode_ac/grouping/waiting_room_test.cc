@@ -46,15 +46,20 @@ class Room : public testing::Test {
   std::vector<Stations> look(Duration horizon) {
     const Context context = context_at(horizon + 100ms);
     std::vector<Stations> runs;
-    const auto visit = [&](std::span<Waiting> run) {
-      Stations& stations = runs.emplace_back();
-      for (const Waiting& waiting : run) {
-        stations.push_back(waiting.station() + 1);
-        append_calibrated(waiting, context, calibrated);
+    const auto visit = [&](Ripe& ripe, std::span<engine::Run> all) {
+      for (const engine::Run run : all) {
+        Stations& stations = runs.emplace_back();
+        for (std::uint32_t place = run.first; place < run.end; ++place) {
+          if (ripe.columns().is_free(place)) {
+            stations.push_back(ripe[place].station() + 1);
+            append_calibrated(ripe[place], context, calibrated);
+          }
+        }
+        EXPECT_EQ(stations.size(), run.free);
       }
     };
     room.take_in(std::exchange(heard, {}), context, refusals);
-    room.look(kStart + horizon, visit, refusals);
+    room.look(kStart + horizon, context, 1, visit, refusals);
     return runs;
   }
 

@@ -1,9 +1,7 @@
 // Aircraft that 36 stations hear.
-#include "engine/mode_ac/grouping/sieve.h"
-
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "engine/mode_ac/grouping/first_arrivals.h"
 #include "engine/mode_ac/test_mode_ac.h"
 
 namespace wam::engine::test_flights {
@@ -38,42 +36,7 @@ std::vector<Plot> plots_of(const OldAircraft& aircraft, std::vector<Plot> plots)
   return plots;
 }
 
-// With the first arrival `late_m` late.
-std::optional<Guess> placed(const Ecef& sender, double late_m = 0) {
-  Network network;
-  for (const Geodetic& place : dense_stations()) {
-    network.stations.push_back({static_cast<StationId>(network.stations.size() + 1), "", place});
-  }
-  const Sites sites(std::make_shared<const Network>(network));
-  const auto way_m = [&](const Site& site) {
-    return kLightMetresPerNs * test_sky::true_flight_ns(sender, site.position_ecef_m);
-  };
-  std::vector<Site> heard(sites.all().begin(), sites.all().end());
-  std::ranges::sort(heard, {}, way_m);
-  FirstArrivals first(heard[0], {});
-  for (std::size_t i = 1; !first.is_full(); ++i) {
-    first.offer((heard[i].position_ecef_m - heard[0].position_ecef_m).cast<float>(),
-                static_cast<float>(way_m(heard[i]) - way_m(heard[0]) - late_m));
-  }
-  return first.place();
-}
-
-TEST(FirstArrivals, PlaceAReplyAtAnyHeightUnlessOneIsOfAnother) {
-  for (const double height_m : {300, 3000, 12'000}) {
-    const Ecef sender = to_ecef(test_sky::place(11, -23, height_m));
-    const std::optional<Guess> guess = placed(sender);
-    ASSERT_TRUE(guess);
-    EXPECT_LT(test_sky::horizontal_m(guess->position, sender), 10) << height_m;
-    EXPECT_FALSE(placed(sender, -3000));
-  }
-}
-
-TEST(FirstArrivals, PlaceNothingBeyondTheRadioHorizon) {
-  EXPECT_TRUE(placed(to_ecef(test_sky::place(600, 0, 18'000))));
-  EXPECT_FALSE(placed(to_ecef(test_sky::place(680, 0, 18'000))));
-}
-
-TEST(Sieve, PlotsEachCodeOnceASecondAndLeavesNothingOver) {
+TEST(DenseRadio, PlotsEachCodeOnceASecondAndLeavesNothingOver) {
   const OldAircraft aircraft = straight({-5, 3, 2000}, {0.1, 0, 0});
   Sky sky(dense_stations());
   interrogate(sky, {&aircraft, 1}, 100ms, 10s, 200ms);
@@ -84,7 +47,7 @@ TEST(Sieve, PlotsEachCodeOnceASecondAndLeavesNothingOver) {
                                   [](const Leftover& one) { return one.stands_for == 0; }));
 }
 
-TEST(Sieve, UnderOverloadASettledAircraftEnRouteIsPlottedTwiceInASlotUnlessItHasAnEmergency) {
+TEST(DenseRadio, UnderOverloadASettledAircraftEnRouteIsPlottedTwiceInASlotUnlessItHasAnEmergency) {
   for (const auto& [squawk, plots] : {std::pair{Code{02451}, 4}, {Code{07700}, 10}}) {
     const OldAircraft aircraft = straight({45, 40, 9000}, {0.2, 0, 0}, squawk);
     Sky sky(dense_stations());
@@ -98,7 +61,7 @@ TEST(Sieve, UnderOverloadASettledAircraftEnRouteIsPlottedTwiceInASlotUnlessItHas
   }
 }
 
-TEST(Sieve, AStrangerOnTheCodesOfAServedAircraftIsPlottedFromItsFirstReply) {
+TEST(DenseRadio, AStrangerOnTheCodesOfAServedAircraftIsPlottedFromItsFirstReply) {
   const OldAircraft known = straight({-5, 3, 2000}, {0.1, 0, 0}, 02451);
   const OldAircraft stranger = straight({-5, 3.2, 2000}, {0.1, 0, 0}, 02451);
   Sky sky(dense_stations());
@@ -110,7 +73,28 @@ TEST(Sieve, AStrangerOnTheCodesOfAServedAircraftIsPlottedFromItsFirstReply) {
   EXPECT_LT(plots[1].time, kStart + 8415ms);
 }
 
-TEST(Sieve, ALoadedCopyGoesOnAlike) {
+TEST(DenseRadio, ASenderOfTheCodeThatGarblingMakesIsPlottedAllTheSame) {
+  const OldAircraft other = straight({60, 40, 9000}, {-0.2, 0, 0}, 02451);
+  const OldAircraft aircraft = straight({-5, 3, 2000}, {0.1, 0, 0}, 07777);
+  Sky sky(dense_stations());
+  interrogate(sky, {&other, 1}, 100ms, 5s, 200ms);
+  interrogate(sky, {&aircraft, 1}, 5100ms, 10s, 200ms);
+  EXPECT_EQ(std::ranges::count(plots_of(aircraft, grouped(sky, 11s).plots), 07777, &Plot::code), 5);
+}
+
+TEST(DenseRadio, AServedSourceIsKnownThoughItsNearestStationsMissIt) {
+  const OldAircraft aircraft = straight({-5, 3, 2000}, {0.1, 0, 0});
+  Sky sky(dense_stations());
+  interrogate(sky, {&aircraft, 1}, 100ms, 10s, 200ms);
+  std::erase_if(sky.receptions, [&](const Reception& one) {
+    const Ecef station = to_ecef(dense_stations().at(one.station - 1));
+    return (one.delivered - kStart) % 1s > 250ms &&
+           (station - aircraft.flight.at(one.delivered)).norm() < 70'000;
+  });
+  EXPECT_THAT(grouped(sky, 11s).plots, testing::SizeIs(testing::AnyOf(20, 21, 22)));
+}
+
+TEST(DenseRadio, ALoadedCopyGoesOnAlike) {
   const std::array aircraft{straight({-5, 3, 2000}, {0.1, 0, 0}),
                             straight({60, 40, 9000}, {-0.2, 0, 0})};
   Sky sky(dense_stations());
