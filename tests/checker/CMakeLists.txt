@@ -14,13 +14,18 @@ add_test(NAME checker.drill_of_one_cluster
 set_tests_properties(checker.drill_of_one_cluster PROPERTIES LABELS processes TIMEOUT 400
                      RUN_SERIAL ON SKIP_RETURN_CODE 77)
 
-# 93 to 98% are promised, and 0.6.0 holds 95.4. journal/independent-check.md
-if(NOT WAM_SANITIZE AND NOT WAM_SANITIZE_THREADS)
-  add_test(NAME checker.ellipses_in_heavy_multipath
+function(wam_ellipses_test name percent)
+  add_test(NAME ${name}
            COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench
-                   python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/ellipses.py --seed 12964
+                   python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/ellipses.py ${ARGN}
                    --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
-  set_tests_properties(checker.ellipses_in_heavy_multipath
-                       PROPERTIES LABELS unit TIMEOUT 600
-                       PASS_REGULAR_EXPRESSION "in the ellipse: 9[3-8][.]")
+  set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600
+                       PASS_REGULAR_EXPRESSION "in the ellipse: ${percent}[.]")
+endfunction()
+
+# 93 to 98% are promised, and 0.6.0 holds 95.4 and 92.5. journal/independent-check.md
+if(NOT WAM_SANITIZE AND NOT WAM_SANITIZE_THREADS)
+  wam_ellipses_test(checker.ellipses_in_heavy_multipath "9[3-8]" heavy-multipath.toml --seed 12964)
+  wam_ellipses_test(KnownBug.RoughSurveysOfNoisyStationsGiveEllipsesThatAreTooSmall "[78][0-9]"
+                    rough-and-noisy.toml --seed 62014 --seconds 100)
 endif()
