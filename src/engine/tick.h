@@ -34,7 +34,7 @@ constexpr Duration kTickLength = 25ms;
 // What an overloaded cluster leaves undone. Each level includes those before it.
 enum class Shedding : std::uint8_t {
   kNothing,
-  kBacklog,  // Gateways take no backlog. The engine works as usual.
+  kBacklog,  // Gateways take little backlog. The engine works as usual.
   kSurplus,  // Receptions and replies that no due report needs are dropped.
   kReports,  // Lanes drop all their input. Only calibration goes on.
 };
