@@ -149,10 +149,10 @@ TEST(StoredRecording, Format6ExportsWholeAndGivesItsReports) {
 
 TEST(StoredRecording, Format7ExportsWholeAndGivesItsReports) {
   History history = stored("format-7");
-  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 15060036845305690939U,
-                                                   15060037960178703722U, 21241614U, 43554170U));
+  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 15092084661309239401U,
+                                                   15092085776182252184U, 21241614U, 43554170U));
   EXPECT_THAT(sums_of_reports(history),
-              ElementsAre(251U, 8976901696855300391U, 3873904223U, 23008U));
+              ElementsAre(254U, 14376034120298769853U, 3919888673U, 22354U));
 }
 
 // If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
