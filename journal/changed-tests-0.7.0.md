@@ -90,6 +90,9 @@ A third reading, by someone who made none of these changes. No scorer or scenari
 | `Learning.TheFitsRegionsDoNotDriftApart` | None, but its network is now one region. A new test has four, and allows a p95 of 25 m, for 20. | **The old test no longer checks what it is named for.** The new one does, in a world that gave 22.6 m before the change too. Nobody has seen it fail for a drift. |
 | `ModeCSampler.*` | Replies of doubtful altitude are now given with none, and beside a few Mode S aircraft. | A changed design. Three cases no longer pass on empty output. |
 | The odd networks | Six draws have floors, and one more is known to be silent. | Stricter. |
+| `CloseAircraft.AnEmergencyIsShownThoughAWingman…` | Each of 14 skies had to show it in 14 reports, none 100 m off. Now 22 of 280 skies may fall short, and 11 reports be that far off, from 80 and 100 m apart. | **Eased for any one sky, and as strict in rate,** by [its author's counts](ears.md): the limits are the old lanes' worst of five sets, so the old pass was luck. A rise by a third could pass. Closer pairs are held to the old limits in 20 times the skies. |
+| `KnownBug.AnEmergencyBesideAWingman…` | It seeks among 40 skies. | As other known bugs do. |
+| `FirstArrivals.*`, parts of `Scans.*` | Deleted with the sieve's placing. `Sieve.*` became `DenseRadio.*`. | No loss that I could see. |
 | `bench/overload.py` | It plays a tape, and counts a silence that lasts to the end. | Stricter. |
 
 ## A founding that holds reports up

@@ -56,35 +56,36 @@ The check now waits for that. A second injector took over the running nodes, wit
 
 `wam solve` ran on worlds of drawn sizes, radio and clocks, beside 0.6.0 and `6efb6e8f`. Sixteen had many newcomers, strangers on known codes, emergencies and changed callsigns, and each thing's first showing was timed. In 56 smaller ones faults began in mid-run.
 
-The last build was `5791ac50`. It gave the same bytes on one thread and three, in all sixteen.
+The last build was `2e7727a0`, which has the release's engine. It gave the same bytes on one thread and three, in all sixteen.
 
 | first shown | cases | later than at `6efb6e8f` by 1 s; by 5 s; never | sooner by 1 s | later; sooner than 0.6.0 |
 |---|---|---|---|---|
 | a new Mode S aircraft | 344 | 0; 0; 0 | 0 | 1; 0 |
-| its emergency | 516 | 4; 1; 0 | 1 | 3; 1 |
-| its new squawk, or callsign | 2,280 | 3; 0; 0 | 3 | 8; 3 |
-| a new Mode A/C aircraft | 749 | 26; 8; 3 | 22 | 33; 76 |
-| its emergency's code | 226 | **8; 2; 1** | 4 | **18; 10** |
+| its emergency | 516 | **4; 1; 0** | 1 | 3; 1 |
+| its new squawk, or callsign | 2,281 | 3; 0; 0 | 3 | 8; 3 |
+| a new Mode A/C aircraft | 748 | 35; 9; 3 | 34 | 36; 79 |
+| its emergency's code | 225 | 7; 1; 1 | 9 | 11; 10 |
 
-**Emergencies lean later, by counts that chance could give.** At worst, an aircraft that switched on with 7600 waited 16 s for a report, where both older builds took 1.6 s. That began between `ea2deaf2` and `8441c0f9`, and was not traced.
+No lean shows beyond chance, but single cases move by seconds with each change of the engine. Two Mode S emergencies come a slot of 5 s later than in both older builds, since a commit up to `8441c0f9`. That was not traced.
+At `5791ac50` an aircraft that switched on with 7600 waited 16 s for a report, for 1.6 s. That went with the next change, and was not traced either.
 
-| in the 56 worlds with faults | 0.6.0 | `6efb6e8f` | `5791ac50` |
+| in the 56 worlds with faults | 0.6.0 | `6efb6e8f` | `2e7727a0` |
 |---|---|---|---|
-| delivered, %: Mode S; Mode A/C | 87.7; 73.1 | 87.2; 71.9 | 88.3; 72.7 |
-| reports over 150 m off; second targets | 15; 0 | 8; 1 | 8; 1 |
-| Mode S: p95, m; in the ellipse, % | 25.2; 92.0 | 25.5; 91.4 | 26.0; 91.5 |
-| changes of a Mode A/C id | 83 | 87 | **107** |
+| delivered, %: Mode S; Mode A/C | 87.7; 73.1 | 87.2; 71.9 | 88.3; 73.0 |
+| reports over 150 m off; second targets | 15; 0 | 8; 1 | 6; 1 |
+| Mode S: p95, m; in the ellipse, % | 25.2; 92.0 | 25.5; 91.4 | 25.9; 91.5 |
+| changes of a Mode A/C id | 83 | 87 | 90 |
 
 | find | 0.6.0 | now |
 |---|---|---|
 | Six of nine stations scatter for 11 s, as two echoes begin. | Back in 15 s. | **It was silent for good.** Mended, with `KnownSeed.StationsAreLetBackIn…`. |
-| 22 noisy stations with surveys 10 m off, and traffic far outside | 92% in the 95% ellipse | **72%.** Three other worlds lost 5 to 7 points. Open. |
+| 22 noisy stations with surveys 10 m off, and traffic far outside | 92% in the 95% ellipse | **72%.** Three other worlds lost 5 to 7 points. Open: `KnownBug.RoughSurveysOfNoisyStations…`. |
 | The first report of a crowd's evident track, on four stations | | One was 406 m off, at `ea2deaf2`. The sixteen worlds still have one report over 150 m off, for 0.6.0's two. |
 | The backup's timer after the upgrade, and false answers of status | | [Found by following the guide](guide-check.md#from-the-packages-on-a-cluster-that-grows), and mended. |
 
 ### Drills on the last changes
 
-Each lasted 100 to 140 s, while the machine's load was 75 to 160.
+Each lasted 90 to 140 s, while the machine's load was 60 to 160.
 
 | commit | drills, with their load and seed | broken |
 |---|---|---|
@@ -95,8 +96,12 @@ Each lasted 100 to 140 s, while the machine's load was 75 to 160.
 | `8441c0f9` | `flicker` (`modest` and 2,100 disabled stations, 50207), `mixed` (`modest`, 50208) | Nothing. |
 | `ed2c6e83` | `multiple` and `amid-ramp` (`wide`, 50209 and 50210) | Nothing. |
 | `5791ac50` | `single` (`modest`, 50211); `overload` (`wide`, 50212), at a raised priority | Nothing. That overload's longest silence was 876 ms. |
+| `2e7727a0` | `flicker` (50 stations with dense radio, 50213) | Nothing. |
 
 A trial of the mended `overload` at `6efb6e8f`, at a low priority, had a silence of 2.4 s.
+
+Two of the three scripts of `user6` pass. `explain_says_nobody_heard…` cannot run, since its overload no longer leaves a gap. With a deeper one, none of 20 answers said that nobody heard an aircraft, **but none named the overload** in its first line.
+`console6` has no script. The project's own tests of the page passed in Chromium, at `5791ac50`.
 
 ### What is promised besides
 
