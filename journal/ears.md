@@ -10,12 +10,12 @@ The sieve and its solver are gone. Nothing flows back from tiles or other lanes,
 
 | load | ratio | plots a second, before | after |
 |---|---|---|---|
-| `nation` | 0.78 | 20,720 | 18,366 |
-| `continent` | 0.82 | 17,903 | 17,631 |
-| `dense-radio` | 0.93 | 5,939 | 5,383 |
-| `ordinary-day` | 0.90 | 2,718 | 2,570 |
+| `nation` | 0.81 | 20,720 | 18,588 |
+| `continent` | 0.83 | 17,903 | 17,653 |
+| `dense-radio` | 1.00 | 5,939 | 5,489 |
+| `ordinary-day` | 0.90 | 2,718 | 2,571 |
 
-Such ratios repeat within about 0.04, while the times themselves varied twofold. They were taken before *near* went back to 3 km, below. The first 5 s of `nation` took 0.86, and of `continent` 0.93, some steps before the last.
+Such ratios repeat within about 0.04, while the times themselves varied twofold. The first 5 s of `nation` took 0.86, and of `continent` 0.93, some steps before the last.
 
 ## Each change
 
@@ -29,6 +29,7 @@ Ratios to the start, each after the row above.
 | Two failed searches end it. Leftovers are recalled only for late receptions. Calibration by vector code. | 0.78 | 0.78 | 0.94 |
 | A throng's sources are first tried on the nearest stations. *Near* is four tolerances, not 3 km. A guess needs half of the votes where many can vote. | 0.73 | 0.79 | 0.88 |
 | The mends below, for close neighbours | 0.78 | 0.82 | 0.93 |
+| *Near* is 3 km again | 0.81 | 0.83 | 1.00 |
 
 The limit on failed searches alone saved 6% on `nation`, and cost 72 plots a second, of which 54 were doubtful.
 
@@ -54,7 +55,7 @@ Without the trial on the nearest stations the third and the last row spent the l
 | Plotting a source from the best reply of a tick, not the first | 3% fewer plots on `continent`, and larger ones. But the tiles learn of a wingman from the garbled replies too, and six tests failed. Only runs of nine go first. |
 | A rest of 2.5 s en route, where the timing gives the height to 100 m | 24% fewer plots on `nation` and 5% on `continent`, but only 4% of the lanes. `dense-radio` lost 0.7 point of its 15.7 with a height; to 40 m, 0.2 point for 18%. It also leaves longer gaps in which a wingman's emergency could pass for a Mode S aircraft's. |
 | Counting receptions where stations were meant | Thirty aircraft on one pulse looked like strangers to their own sources. In 24 such skies 8 reports were over 150 m off, for none. With stations counted, and a budget of 100 for 80, there are none, and 19,914 reports for 19,808. |
-| *Near* as four tolerances | A stranger on a known code waited 18 s for its codes, for 14.5, and 1.5 points fewer reports had a squawk. At 3 km it waits 15.4 to 16.2. |
+| *Near* as four tolerances | A stranger on a known code waited 18 s for its codes, for 14.5, and 1.5 points fewer reports had a squawk. At 3 km it waits 14.4 to 16.2. |
 | Taking the first guess that one station bears out | In a regular grid six stations in a line gave plots 10 km off. The sieve had hidden that. |
 | Plotting the part of a neighbour's reply that fits a source | An id hopped in a known sky. Such a plot is now solved again with all that fits it. |
 
@@ -72,7 +73,9 @@ Seed 7, with *near* as four tolerances. The old lanes ran in a build that had th
 | under one slow radar | 36.8 to 38.3 | 36.9 to 37.9 |
 | a Mode A/C emergency | 12.4 to 12.9 | 12.6 to 13.0 |
 
-At 3 km, two runs of `rare-aircraft` gave 2.4 s for a newcomer and 3.1 for a stranger. Whether the squawks came back was not shown.
+At 3 km, with some later changes elsewhere, `dense-radio` delivers 96.15 and `peak` 99.79. In three runs of `rare-aircraft` a newcomer waits 2.31 to 2.47 s, a stranger 3.05 to 3.13,
+one under a slow radar 37.0 to 38.1, and an emergency 12.7 to 13.1. **Fewer of its reports have a squawk:** 75.4 to 76.3%, for 76.2 to 77.5. That cause was not found.
+It has up to three reports of a second target in a run, with the old lanes as with the new.
 Earlier steps were within the noise on `nation`, on four more seeds of `ordinary-day`, and on 200 odd networks. They lost 0.7 point of Mode A/C on the 66 really built ones, which is their tolerance.
 One of those, with one aircraft under shared sites, fell from 89% to 74%, and the cause was not found.
 
