@@ -17,6 +17,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Fewer stations are fitted twice, and where the first ten seconds go](fewer-rims.md)
 - [One spread for sites that are all off their surveys](rough-surveys.md)
 - [Letting Mode C replies test the sites](mode-c-evidence.md)
+- [Where odd networks lose their reports](odd-misses.md)
 - [Correcting Mode A/C stamp offsets](mode-ac-offsets.md)
 - [How large the calibrator's sample is](size-of-the-sample.md)
 - [A GNSS clock as a constant and a bounded stray](bounded-gnss-clock.md)

@@ -37,3 +37,25 @@ Those few replies were all the evidence, and the map of heights went 700 m off. 
 
 **Not mended.** Islands that no beacon joins are seldom tied, since a tie needs six replies in 2 s, and one aircraft under a few radars sends about four. That is most of what is still silent.
 A faulty station is not corrected. Mode C would also help beside a few Mode S aircraft, by 16 to 50 points in four draws, but then the fit needs a fault for the offsets.
+
+## Under any thin sky
+
+[An account of the misses](odd-misses.md) showed many skies of Mode A/C whose fit had no reply at all. With its first two or three replies the fit often blames a station for a misplaced beacon, and that had ended the use of Mode C for good, and with it the ties between islands.
+
+The fit now has a fault for one station's Mode A/C stamps, at 50 times the prior of other faults of stamps. So the sampler gives stamps as they came, and its four states of trust are gone. A code above 60,000 ft counts as a squawk.
+A reply with no sure altitude counts by its timing, with 3 km of doubt in its height.
+
+**Wrong guess:** that this fault would do for a second make too. The ordinary draws showed no harm. So I took 69 draws of `--focus mode-ac --built makes`, and 19 thin skies in which two stations of five were given offsets of 0.4 to 20 µs.
+
+| how many of a story's stations may be faulty | delivered | wrong reports | in the ellipse |
+|---|---|---|---|
+| As it was | 33.6% | 0 | 97.0% |
+| Any number | 63.4% | 30 | 89.1% |
+| Two | 48.9% | 0 | 94.0% |
+| One | 39.2% | 0, and 5 in 18400134 | 95.9% |
+| **One, and only by this offset** | 38.4% | 0 | 95.8% |
+
+Offsets that are fitted one by one take up a drift of the aircraft. And in 18400134 a make and a misplaced beacon passed for one echo.
+So a story with any other fault of a station is told again without the Mode A/C replies. They are kept for the next fit, which may know better. Two offsets end their use for a day.
+
+**What it costs.** Some draws with a second make lose: 18500024 went from 79 to 27%, and 4090000032 from 48 to 30%. Under a thin sky with a faulty station, each fit searches twice.
