@@ -91,4 +91,4 @@ And the same from 4095000001, which are really built. Time ran out: 1,921 of the
 - Each of the two misses is one report in a nearly silent draw. 4095000551 has a second make and a misplaced beacon, and 0.6.0 has no wrong report there; it has a `KnownBug` test.
   4095000483 has a new echo. Four disturbed runs of it had no wrong report, and 26 with 0.6.0.
 - 14 of the 16 wrong reports are of Mode A/C, one to three in a draw, and mostly under 100 aircraft or more. They are not traced. Twelve of the 13 draws were run again: they have 15 now, 11 at 6efb6e8f and one with 0.6.0. They were picked by today's failures, but on the odd draws the whole count has doubled too.
-- Twelve more draws miss by [too many reports in a class](bugs/rate-outside-an-airport.md), nine of them with 0.6.0 too, one not, and two untried. 2095000181 has a 3-D p95 of 153 m en route if its first 10 s count, and misses with 0.6.0 too.
+- Twelve more draws miss by [too many reports in a class](bugs/rate-outside-an-airport.md), ten of them with 0.6.0 too, one not, and one untried. 2095000181 has a 3-D p95 of 153 m en route if its first 10 s count, and misses with 0.6.0 too.
