@@ -18,7 +18,7 @@ These are the missed Mode A/C slots of `nation-attacked`, seeds 11 and 12, from 
 Radars' passes came in bunches, 4.7 s apart. An aircraft was found in one bunch, had substance in the next, and passed probation in the third.
 Yet most had by then had a reply at nine to twelve stations, within 5 m of where the track foresaw it, and on time for a dated pulse.
 
-**The rule.** Substance and probation guard against phantoms of mixed or reflected receptions. Those are not on time for the radar. So one such reply makes a track *evident*, and stands for both.
+**The rule.** Substance and probation guard against phantoms of mixed or reflected receptions. Few of those are on time for the radar. So one such reply makes a track *evident*, and stands for both.
 The publisher still waits for a close neighbour that has been silent since the track began, and still keeps one target at one place. Codes wait as before.
 
 | six runs of crowds | missed slots, seconds 10 to 18 | later | changes of id | reports over 150 m off |
@@ -42,6 +42,17 @@ The last two rows also have the [changes to initiation](tiles-per-pass.md). An e
 | changes of id | 49 | 44 | 33 |
 
 The columns differ by other changes to the engine too, and the limit was chosen after the second had been seen.
+
+**What formations showed.** The merged replies of two close aircraft fit a place between them, and keep the radar's time. On `rare-aircraft` such phantoms became evident, and were reported without codes, 140 to 250 m from the nearer aircraft. A reply with another aircraft within 400 m is now not evident.
+
+| `rare-aircraft`, seed 7, from the start | before the rule | with it | with it switched off | with it narrowed |
+|---|---|---|---|---|
+| false reports in 8 disturbed runs | 0 | 11 | 0 | 0 |
+| in 8 more, run after the change | 0 | 5 | not run | 0 |
+| Mode A/C delivered in the first 8, % | 94.13 | 94.85 | 94.26 | 94.65 |
+
+On `nation-attacked`, seed 7, it takes Mode A/C delivery from 97.85 to 97.69%, and the worst 5 s stay at 99.6%. The other figures here are from before it.
+One of the 16 runs still has two reports of such a phantom, 170 m off, while the real aircraft was not shown. They are there with the rule switched off too, but not in the build before it, and were not traced.
 
 **The aim was half a point on `nation-attacked`, and this is 0.1 to 0.2:** 99.29 to 99.46% on seed 11, and 99.59 to 99.72% on seed 12, the latter without the limit. It was not measured under a cluster's ramp.
 The new reports have no codes yet, so the share of reports with a code falls by 1 to 2.5 points in a corridor's first minute.
