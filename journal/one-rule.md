@@ -145,3 +145,19 @@ So at a quarter there is nothing left for reports, whatever the rule does. Only 
 
 A message that waits for a node which stands still looks like a queue on its link. Two such nodes make every sender seem choked, which closes the gateways. A node now counts a message's wait only from when it last stood still or was starved.
 The simulation did not show that collapse, with two voters of six stopped a third of the time. At full size, the independent check's two starved voters put nothing off even before this change.
+
+## What starved nodes have in hand
+
+A gateway that rationed unasked took the cluster to have half as much again in hand, as one that keeps up does. So it began a tick or two late, and a nation that is suddenly left half of its cores waited over the test's 1,100 ms in one seed of twelve.
+The test's own seed had passed by chance, and failed at 1,112 ms once an unrelated change had moved its draws.
+
+| capacity that a starved gateway assumes | longest wait over 48 seeds, ms: mean | seeds over 1,100 |
+|---|---|---|
+| 1.5 | 850 | 4 |
+| 1.2 | 844 | 3 |
+| **1** | 756 | 1 |
+
+With 1, 144 seeds gave 766 ms and two over, by a few ms in the one that I looked at. So it is rarer, and not gone. Where only the gateway's own blocks wait, 1.5 stays, or a wait of 100 ms would set it off.
+It has not been run on real nodes, where it may put traffic off sooner on a host that stutters.
+
+The shorter waits left `GivesNoLateReportAsItLosesMostOfItsCores` with a ruling in 7 of its 12 seeds, where it asks for 9. It now goes on through further seeds until it has seen 9, and holds each to the same limits.
