@@ -99,3 +99,13 @@ A third reading, by someone who made none of these changes. No scorer or scenari
 
 `PutBack.AVotersDiskWithOnlyALostHistorysPromise…` did fail after a change in the order of messages, with 1,042 ms for 1,000. Each of a founding's three rounds had waited for a node's next review, 78 to 101 ms in all. They now follow at once, in 6 ms, and the test passes unchanged.
 That also drew etcd's delays anew. They alone take 3 of 32 seeds past the limit, for 3 of 16 before, so the test can fail again. Only cutting on while an epoch is founded would end that.
+
+## Three more changes
+
+Read by an independent tester (a model), who made none of them. Nothing was run. The last two rows look closer at tests that the third reading lists.
+
+| test | verdict |
+|---|---|
+| `CostedNationOfThree.GivesNoLateReportAsItLosesMost…`, 4e5871a4 | **As strict on late reports.** Seeds 1 to 12 keep their world and both limits, any further seed must meet them too, and 9 rulings are still needed. Those may now come from 24 seeds, so the share with a ruling may fall from 75% to 38% unseen. That share only shows that the case arose. The test with the limit of 1,100 ms is unchanged. |
+| `ModeCSampler.*`, 308fbc88 | **As strict, for a changed design.** Three cases still forbid a doubtful altitude, and now fail on empty output. Both sides of four Mode S aircraft are checked. The case that withheld a station of unknown offset went with its rule, and draws in `TheFitCorrectsOneStationsModeAcStamps` allow no wrong report in its place. The same commit adds 18500070 to the draws that are known to be silent. |
+| `Cleared.*`, dc3c86fa and a161f3f5 | **Eased, with the design.** 27 fixes may go unweighed, for 5, and that count is still exact. The case that a timed height of 70 m after one of 40 is weighed was deleted with its rule. After a doubt, a height of 50 m must be weighed, where one of 100 had to be, so the code's 60 m is held only between 50 and 160. A coarse, less tested fix is now spared, and must have an infinite risk of height. Neither commit adds a test that the height filter then ignores it. The cases of a rival, a sharper height and its renewal are new. |
