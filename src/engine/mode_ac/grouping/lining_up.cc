@@ -29,6 +29,8 @@ struct Long {
   Words low;
   Words high;
 
+  // An implicit constructor would not be compiled for the target's registers.
+  [[nodiscard]] static HWY_INLINE Long zero() { return {every(0), every(0)}; }
   [[nodiscard]] HWY_INLINE Long less(const Long& other) const {
     return {hn::Sub(low, other.low),
             hn::Add(hn::Sub(high, other.high), hn::VecFromMask(kPlaces, hn::Lt(low, other.low)))};
@@ -53,13 +55,13 @@ struct Intake {
 // As Waiting::of(). Returns which of them are appended.
 HWY_INLINE auto append(const Intake& some, std::uint32_t first, std::uint32_t end,
                        const Long& oldest, std::uint32_t span_ns, WaitingColumns& waiting) {
-  Long arrival;
+  Long arrival = Long::zero();
   Words id;
   Words signal_and_pulses;
   hn::LoadInterleaved4(kPlaces, some.receptions[first].data(), arrival.low, arrival.high, id,
                        signal_and_pulses);
-  Long row_first;
-  Long network;
+  Long row_first = Long::zero();
+  Long network = Long::zero();
   hn::LoadInterleaved4(kPlaces, some.times[first].data(), row_first.low, row_first.high,
                        network.low, network.high);
   Words length_ns;
