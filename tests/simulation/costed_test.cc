@@ -149,6 +149,17 @@ TEST(CostedNationOfThree, GivesNoLateReportAsItLosesHalfTheCoresThatItNeeds) {
   EXPECT_LE(to_ms(longest_wait_as_it_is_confined(1, 0.5)), to_ms(kLongestWait));
 }
 
+TEST(KnownBug, ANationThatLosesHalfItsCoresCanKeepATickWaitingTooLong) {
+  if (!kSeeksRareSeeds) {
+    GTEST_SKIP() << "It takes some tens of seeds.";
+  }
+  Duration longest{};
+  for (int seed = 2; seed <= 300 && longest <= kLongestWait; ++seed) {
+    longest = longest_wait_as_it_is_confined(seed, 0.5);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(kLongestWait)), "longest");
+}
+
 // The ticks that were cut before it showed must be computed. journal/bugs/deep-overload.md
 class ANationLeftAThirdOfItsCores {
  public:
