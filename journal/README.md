@@ -133,6 +133,8 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 - [Where the time goes in 0.6.0](where-the-time-goes-0.6.0.md)
 - [The target on separate machines, in 0.7.0](the-target-in-0.7.0.md)
+- [Twelve and 24 machines](twelve-and-24-machines.md)
+- [Which reports are the oldest](oldest-report.md)
 - [Tracing a tick through the cluster](tracing.md)
 - [The cost outside the engine](outside-the-engine.md)
 - [Making Mode A/C lanes and tiles cheaper](sieve.md)
@@ -140,6 +142,10 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [The path of a Mode A/C reception through a lane](mode-ac-columns.md)
 - [The gate across faults, and Mode S by frame](gate-across-faults.md)
 - [Fewer fixes and fewer gates in Mode S](fewer-fixes.md)
+- [Finding a Mode A/C reply's source by its ears](ears.md)
+- [Why tiles did not become twice as cheap](tiles-per-pass.md)
+- [Reporting a crowd's aircraft sooner](evident-tracks.md)
+- [Codes that a search keeps alive](codes-that-a-search-keeps-alive.md)
 - [Searching a crowd on packed receptions](packed-search.md)
 - [What is left outside the engine](flat-profile.md)
 - [What holds a node's memory](node-memory.md)

@@ -40,6 +40,7 @@ for a link that delivered nothing, and began every reply at 8 kB. Its clock now 
 
 That is less than `nation` records. So a long pass now keeps two more reads of 4 MB on the way while it decodes.
 On separate machines 2 ms apart, with one node of six down, three readers at once then each exported the 1,009 million receptions of 240 s of `nation` in 160 to 225 s. An earlier check's 1,390 million had taken 22 minutes, on other machines.
+**Over 60 ms it gained nothing:** 377 million receptions took 213 s, which is 16 MB/s again. So something else is the limit there, perhaps the pacer. It is not traced.
 The age of reports while a command reads was **not measured**.
 
 ## `archive` and `explain`
