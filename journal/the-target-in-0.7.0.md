@@ -28,12 +28,22 @@ The target is 99% in the worst 5 s, no report over 750 ms old, and every recepti
 | 9878b914, 43001, on older processors | 3, run F | 99.18 | 97.0 | 355, 779, 1,118 | 82 | 2.6, 1.2 |
 | | 3, run G | 98.84 | 96.9 | 361, 818, 1,049 | 66 | 2.7, 1.2 |
 | | 3, run H | 99.20 | 97.7 | 368, 806, 1,112 | 87 | 2.7, 1.2 |
+| e3e6aab4, 53001, on Zen 3: a shorter ramp | 3, run I | 98.93 | 94.3 | 350, 811, 1,217 | 92 | 2.6, 1.2 |
+| 975908ef, on the same machines: what is put off is saved | 3, run J | 99.45 | 98.2 | 303, 779, 1,162 | 99.0 | 2.7, 1.2 |
+| 29fee279, 55001, with AVX-512 on busy hosts | 3, run K | 99.26 | 94.5 | 228, 528, 866 | **100** | 2.3, 1.3 |
+| | 3, run L | 99.69 | **99.1** | 199, 447, 826 | **100** | 2.3, 1.3 |
+| | 3, run M | 99.07 | 90.4 | 196, 649, 1,174 | 99.99 | not read |
+| | 6 | 91.90 | 64.8 | 255, 747, 1,043 | 99.4 | 2.2, 1.2 |
 
 **The collapse has ended, and the target is not met.** Run B broke a promise, with 1,017 late reports: [a third copy was seconds behind](bugs/third-copy-seconds-behind.md) as the voter was lost.
 
 In run E the host took 1.4 cores from a survivor for the 6 s after the loss. Runs F to H were on Zen 3, with no AVX-512, and had [too few cores](where-the-time-goes-0.7.0.md). What they put off stayed with the senders. None of D to H had a late report.
 
-Export and replay were checked twice, and replay gave what was published. After the run of 29116c7c on six machines, export gave the 385,122,943 receptions that were sent. After run H it gave 350.7 million, where the senders' last counts had 333.4 million acknowledged; only the counts were compared.
+In runs K to M the survivors put nothing off after the ramp. **What K and M lost, and most likely the run on six, is the engine's doing:** on that map [the fits go astray](bugs/fits-go-astray-after-spoofing.md) some 12 s after the spoofing ends.
+Run L had one Mode A/C report over 150 m off. Of its 279 reports over 750 ms old, 277 came in the ramp and two just before the loss. Run M's all came in its last 3 s, where a sender may have stalled: hosts took up to 3.6 of a sender's 6 cores in these runs.
+On six, hosts also took up to 1.8 cores from a surviving voter. A first try on six is void: two nodes of run M still held their ports, so the far centre never served. Two small changes followed 29fee279, and have not been run here.
+
+Export and replay were checked three times, and replay gave what was published. After run M export gave 376,947,395 receptions, of which the senders' last counts had 376,945,331 acknowledged. After the run of 29116c7c on six machines, export gave the 385,122,943 receptions that were sent. After run H it gave 350.7 million, where the senders' last counts had 333.4 million acknowledged; only the counts were compared.
 
 | the two survivors | seconds for a fixed loop on one thread | cores stolen by their hosts |
 |---|---|---|
@@ -43,6 +53,8 @@ Export and replay were checked twice, and replay gave what was published. After 
 | E | 2.6, 2.0 | 0.01, 0.29 |
 | F, H | 2.5, 3.2 | 0.08, 0.09; 0.16, 0.10 |
 | G | 3.3, 3.7 | 0.10, 0.21 |
+| I, J | 3.4, 4.4 | 0.10, 0.22; 0.08, 0.13 |
+| K, L | 3.9, 5.0 | 0.01, 0.09; 0.15, 0.04 |
 
 Senders were not always sound. In the four runs of dba49661 hosts took 1.2 to 4.3 of the 6 cores from two of them, though each handed everything over. In the first run on six, one stalled, which cost 12 points for 9 s.
 

@@ -42,3 +42,17 @@ A node computes on 0.9 to 1.6 cores, its own thread takes 0.3, and 1.2 are idle.
 Each such stall sets off shedding for about 4 s, while 30% of the cores idle, and no backlog is taken meanwhile. The eight slowest ticks all came within eight of a checkpoint.
 
 The nodes wrote 43,000 messages a second. Writing and reading them was 270 ns a reception, or two thirds of their own threads.
+
+## With the calibrator out of the tick's way
+
+345796c8 [saves aside](saving-aside.md) and [learns after the tick](learning-after-the-tick.md). It ran once on 24 machines, with the same seed. They were Zen 3, where the fixed loop took 3.3 to 6.4 s, so the two runs do not compare directly.
+
+It delivered 93.4%, and **55% in the worst 5 s.** Ages were 371, 703 and 1,010 ms. It put traffic off in 95% of the ticks, acknowledged 45%, and showed one Mode A/C aircraft as two targets, which breaks a promise and is not traced.
+
+| | first run | second |
+|---|---|---|
+| the calibrator's step, ms: mean, p99 | 29, 110 | 2 + 42, 135 |
+| its save | 225 | 87 |
+| a report waits for the calibrator, ms: mean; slowest 1% | 80; 436 | 98; 373 |
+
+**Moving the step did not help, since it is nearly as long as a tick.** One tick's learning must end before the next begins, on every node. Only dividing it among the nodes will hold this load. The publisher, at 20 ms, is next.

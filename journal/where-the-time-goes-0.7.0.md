@@ -1,21 +1,20 @@
 # Where the time goes in 0.7.0
 
-The main job at full size, after the work on [lanes](mode-ac-columns.md), [the gate](gate-across-faults.md), [the crowd's search](packed-search.md) and [late tiles](late-tiles.md).
-The method, and every run, are in [the target](the-target-in-0.7.0.md).
+The main job at full size. The method, and every run, are in [the target](the-target-in-0.7.0.md). [24 machines](twelve-and-24-machines.md) have a table of their own.
 
 The tables are of `nation-attacked` at the far centre, from 40 to 88 s, when two machines of 4 cores do everything. With two, "90%" is the last.
-*Newer* is the first run of afae16f1, on processors with AVX-512. *Older* is the first of 9878b914, on Zen 3, where a fixed loop took 2.5 and 3.2 s for 2.8 and 1.6.
-No build was run on both kinds, so the processor and the code between those commits are not told apart. Every stage is about 1.5 times dearer in the second, sockets too, which points to the processor.
+*Newer* is run L, of 29fee279, on processors with AVX-512 and busy hosts. *Older* is run J, of 975908ef, on Zen 3. They differ in seed too, and the fits of L's are [unusually dear](bugs/fits-go-astray-after-spoofing.md).
+Earlier tables are in this file's history.
 
 ## Beside the limit
 
 | | newer | older | limit | how the limit is counted |
 |---|---|---|---|---|
-| seal to published, ms: typical; slowest 1% | 59; 201 | 157; 545 | 11 | Two syncs of 2 ms, five hops of 1 ms, and a tick's least work spread over the cores. |
-| one copy of the engine, with its half of the fits, cores | 1.19 | 1.88, shedding | 0.28 | Unit costs times what due reports need, on a faster processor than either. |
-| the rest, ns a reception, both nodes together | 240 | 360 | 265 | That floor is for six machines, so two should need less. |
+| seal to published, ms: typical; slowest 1% | 69; 153 | 140; 529 | 11 | Two syncs of 2 ms, five hops of 1 ms, and a tick's least work spread over the cores. |
+| one copy of the engine, with its fits, cores | 1.66 | 1.86, shedding | 0.28 | Unit costs times what due reports need, on a faster processor than either. |
+| the rest, ns a reception, both nodes together | 275 | 350 | 265 | That floor is for six machines, so two should need less. |
 
-So the engine is four to seven times its floor, and is the bottleneck. The rest is near its own.
+So the engine is six times its floor, and is the bottleneck. The rest is near its own.
 
 ## Each phase
 
@@ -23,45 +22,45 @@ The first and the last machine, in ms from the seal.
 
 | phase | newer: typical | slowest 1% | older: typical | slowest 1% |
 |---|---|---|---|---|
-| uploads read | -5, -2 | -3, 2 | -4, 0 | 1, 3 |
-| sealed | 2, 5 | 2, 7 | 4, 9 | 6, 18 |
-| on two disks | 14, 16 | 37, 52 | 24, 30 | 49, 117 |
-| cut decided | 17 | 36 | 25 | 35 |
-| settled | 22, 23 | 70, 80 | 34, 39 | 66, 104 |
-| calibrated | 26, 27 | 85, 96 | 46, 53 | 76, 120 |
-| lanes done | 34, 38 | **98, 173** | 81, 118 | **165, 480** |
-| tiles done | 47, 50 | 188, 200 | 132, 143 | 511, 527 |
-| published | 59, 62 | 231, 239 | 157, 163 | 569, 575 |
+| uploads read | -6, 3 | -10, -4 | -5, 1 | -4, 1 |
+| sealed | 4, 12 | 4, 14 | 4, 11 | 6, 12 |
+| on two disks | 16, 33 | 29, 40 | 25, 37 | 27, 28 |
+| cut decided | 19 | 27 | 25 | 25 |
+| settled | 22, 23 | 34, 38 | 31, 34 | 33, 34 |
+| calibrated | 27, 29 | 43, 61 | 41, 50 | 39, 54 |
+| lanes done | 40, 48 | **61, 119** | 69, 106 | **72, 505** |
+| tiles done | 57, 63 | 132, 158 | 119, 127 | 525, 529 |
+| published | 69, 71 | 166, 171 | 140, 146 | 562, 568 |
 
 ## What the two machines did
 
 | | newer | older |
 |---|---|---|
-| cores: lanes, tiles, calibrator and publisher; fits | 1.15, 1.01; 0.11, 0.10 | 1.67, 1.69; 0.19, 0.20 |
-| the node's own thread, of which sending; stations' sockets; all else | 0.20, 0.04; 0.16; 0.16 | 0.26, 0.08; 0.21; 0.24 |
-| cores of the machine: idle; stolen | 1.35, 1.81; 0.28, 0.03 | 0.58, 0.53; 0.08, 0.09 |
-| time that the block log is writing, % | 11, 7 | 15, 14 |
-| time with a job, % | 63, 48 | 89, 92 |
-| with none, for lack of the next cut; the other's lanes; its tiles, % | 29, 33; 3, 14; 4, 5 | 1, 1; 8, 6; 1, 1 |
-| lanes' share of the units' time, % | 70 | 72 |
+| cores: lanes, tiles, calibrator and publisher; fits | 1.28, 1.20; 0.42, 0.41 | 1.53, 1.73; 0.20, 0.25 |
+| the node's own thread, of which sending; stations' sockets; all else | 0.22, 0.04; 0.18; 0.19 | 0.27, 0.07; 0.21; 0.29 |
+| cores of the machine: idle; stolen | 1.02, 1.19; 0.13, 0.04 | 0.62, 0.43; 0.08, 0.13 |
+| time that the block log is writing, % | 8, 6 | 9, 10 |
+| time with a job, % | 74, 63 | 82, 92 |
+| with none, for lack of the next cut; the other's lanes; its tiles, % | 15, 14; 5, 19; 5, 3 | 1, 2; 15, 4; 1, 2 |
+| lanes' share of the units' time, % | 65 | 70 |
 
 | a report waits for, ms | newer: mean | slowest 1% | older: mean | slowest 1% |
 |---|---|---|---|---|
-| lanes, in this tick and earlier ones | 17 | 94 | 129 | 484 |
-| tiles, the corridor's too | 9 | 16 | 16 | 25 |
-| the cut, until it is settled | 23 | 40 | 16 | 0 |
-| results and blocks on their way | 6 | 28 | 15 | 52 |
-| calibration; the publisher | 5; 4 | 34; 10 | 8; 8 | 0; 9 |
+| lanes, in this tick and earlier ones | 19 | 59 | 127 | 497 |
+| tiles, the corridor's too | 11 | 15 | 16 | 17 |
+| the cut, until it is settled | 23 | 21 | 16 | 0 |
+| results and blocks on their way | 8 | 48 | 17 | 31 |
+| calibration; the publisher | 7; 4 | 17; 5 | 7; 7 | 0; 9 |
 
 ## Why the last were last
 
-The corridor's tile was 202 ms of the slowest ticks' wait, and is now under 20. What is left is lanes.
+The slower machine's lanes, in both. That machine was 72 and 79% of the critical path. The calibrator's save, which took up to 250 ms, now takes 7 to 11.
 
-- On the newer machines it was the slower of the two, whose host also took some of its time. Six of the nine slowest ticks came within eight of a checkpoint, where the calibrator's save takes 25 to 250 ms on every node at once.
-- On the older ones it was more work than cores. The tunnels and the kernel take 0.8 core, so the engine has about 2. A fifth of the ticks put traffic off, and no backlog was taken.
+- On the newer machines no tick waited over 196 ms after the loss, and nothing was put off.
+- On the older ones there was more work than cores. The tunnels and the kernel take 0.75 core. A sixth of the ticks put traffic off, and most of the long queues came with a burst of fits.
 
 ## What follows from it
 
-1. **Give the machines less to do.** Lanes are seven tenths of the units. Their Mode S half mostly waits for memory, and 23% of its fixes are made only for what a frame carries. Three quarters of the Mode A/C bursts that remain after the sieve are garbled copies.
-2. **The worst 5 s is the cold start** wherever the machines hold the load: the corridor's Mode A/C aircraft are still being found at 11 to 16 s. Half of the cores idle during the ramp, so it can be shorter.
-3. **The oldest report** is its tick's wait plus up to 750 ms that it may have been on its way. On the newer machines no tick waited over 304 ms, and a report was still 832 ms old.
+1. **The fits after an attack** decide the worst 5 s wherever the machines hold the load. On one map they cost up to 35 points.
+2. **The ramp** decides the oldest report. From 3 to 6 s ticks wait over 500 ms, mostly for tiles, while the Mode A/C tracks begin.
+3. **Give the machines less to do.** [Mode S](fewer-fixes.md) and [Mode A/C](ears.md) lanes each became a fifth cheaper, and [tiles did not](tiles-per-pass.md). Those entries say what stands in the way.
