@@ -130,3 +130,66 @@ Live ratios, new over old:
 **How far to trust it.** The machine's host was contended in the first two old runs, which is when the old build failed on `continent` and fell behind on `nation`. The machine grew faster throughout, and the old build ran first in each pair.
 The gains in fits and in the large loads' tiles show in every pair. Those in lanes do not: 0.90 in the quietest pair of `nation`, where runs that shared a core gave about 0.7, and [the paired comparison](paired-comparison.md), whose builds ran minutes apart, 0.47. That is not explained.
 The peak's first 10 s, and the p99 of a step on `continent` and the peak, are worse than with 0.6.0. Neither build clearly keeps up with `continent` on 24 nodes of one machine.
+
+## The third timing: 29fee279
+
+Seed 54001, with the lengths of the first timing, on processors with AVX-512. **There are two pairs, not three, and no live `nation` or `continent`:** the time set aside ran out.
+Each load had two cores to itself, and `peak-corridor` ran live meanwhile on 16 others. [The answers on these inputs](paired-comparison.md#the-account-at-29fee279) were scored, apart from `headroom`'s. A median of two is their mean.
+
+| load | first 10 s, old | new | ratio | later, old | new | ratio |
+|---|---|---|---|---|---|---|
+| nation | 4270, 5985 | 1785, 2673 | 0.43 | 1944, 2670 | 1095, 1457 | 0.55 |
+| nation-attacked | 5872, 8415 | 1591, 2453 | 0.28 | 2509, 3465 | 1332, 1713 | 0.51 |
+| headroom | 11931, 16771 | 5520, 8003 | 0.47 | 6824, 9448 | 3474, 4346 | 0.48 |
+| dense-radio | 1581, 2289 | 641, 940 | 0.41 | 746, 1073 | 386, 548 | 0.51 |
+| continent | 3013, 4119 | 1786, 2701 | 0.63 | 1628, 2366 | 1067, 1512 | 0.65 |
+| ordinary-day | 493, 671 | 347, 482 | 0.71 | 481, 606 | 209, 318 | 0.48 |
+| peak | 301, 428 | 180, 242 | 0.58 | 153, 224 | 101, 154 | 0.68 |
+| three-corridors | 488, 688 | 321, 481 | 0.68 | 484, 652 | 294, 439 | 0.65 |
+
+| longest step, ms | p99, old | new | most, old | new |
+|---|---|---|---|---|
+| nation | 23.8, 31.4 | 9.8, 12.9 | 62, 63 | 17, 23 |
+| nation-attacked | 34.4, 54.2 | 12.8, 18.5 | 379, 814 | 75, 79 |
+| headroom | 24.9, 38.1 | 16.0, 21.5 | 113, 114 | 41, 41 |
+| dense-radio | 30.4, 43.5 | 12.6, 18.5 | 77, 101 | 34, 38 |
+| continent | 11.8, 15.3 | 10.0, 14.0 | 71, 74 | 18, 25 |
+| ordinary-day | 11.0, 12.4 | 2.6, 3.9 | 15, 16 | 6, 19 |
+| peak | 1.5, 2.0 | 1.1, 1.5 | 8, 8 | 2, 6 |
+| three-corridors | 24.5, 33.0 | 13.1, 20.4 | 52, 72 | 30, 49 |
+
+The new worst step is the calibrator's on nation-attacked and continent, and a tile's on the others.
+
+| later, by stage: old, new (pair 1) | deal | calibrator | fits | lanes | routing | tiles | publisher | save |
+|---|---|---|---|---|---|---|---|---|
+| nation | 35, 33 | 31, 36 | 390, 45 | 804, 658 | 27, 23 | 594, 260 | 33, 20 | 31, 21 |
+| nation-attacked | 34, 34 | 151, 102 | 827, 166 | 814, 685 | 27, 23 | 581, 273 | 41, 24 | 34, 24 |
+| headroom | 81, 79 | 91, 97 | 2366, 170 | 2550, 2238 | 66, 56 | 1472, 684 | 102, 59 | 96, 90 |
+| dense-radio | 12, 12 | 10, 14 | 105, 6 | 213, 168 | 9, 8 | 372, 164 | 10, 6 | 14, 8 |
+| continent | 27, 25 | 64, 61 | 262, 89 | 721, 450 | 30, 26 | 384, 316 | 90, 50 | 50, 51 |
+| ordinary-day | 7, 6 | 84, 25 | 69, 11 | 177, 82 | 6, 4 | 120, 70 | 9, 5 | 9, 6 |
+| peak | 6, 6 | 7, 7 | 24, 3 | 68, 46 | 2, 2 | 35, 29 | 7, 4 | 5, 4 |
+| three-corridors | 5, 5 | 7, 7 | 12, 4 | 64, 48 | 4, 3 | 352, 214 | 33, 7 | 6, 5 |
+
+| live peak-corridor, 3 nodes | cores | largest node, MB | delivered, % | worst 5 s, % | median age, ms | oldest, ms | held, thousand receptions/s |
+|---|---|---|---|---|---|---|---|
+| old | 1.61, 2.22 | 273, 289 | 99.75, 99.79 | 99.35, 99.62 | 76, 121 | 238, 371 | 144, 130 |
+| new | 1.03, 1.58 | 253, 240 | 99.83, 99.77 | 99.72, 99.60 | 95, 132 | 369, 479 | 144, 143 |
+
+All four exited 0, with no broken promise. **The new build's reports are older,** by 11 to 20 ms at the median, and by over 100 ms at most.
+
+| beside the targets; a miss is in bold | now | target |
+|---|---|---|
+| `nation`; `nation-attacked`; `headroom` | **0.55; 0.51; 0.48** | 0.33 |
+| the first 10 s of `nation`; of `nation-attacked` | **0.43**; 0.28 | 0.3 |
+| `dense-radio`; `continent`; `ordinary-day` | **0.51; 0.65**; 0.48 | 0.5 |
+| the peak; `three-corridors` | **0.68; 0.65** | 0.6 |
+| longest step on `nation-attacked`, ms: p99; most | **16; 77** | 10; 50 |
+| the live peak | **0.68** | 0.55 |
+| live `nation`; its largest node; live `continent` | not measured | 0.35; 0.8 GB; 0.35 |
+
+Lanes are 0.82 of what they were on `nation`, and three fifths of its cost. They alone take more than the target allows the whole engine.
+
+**How far to trust it.** The host was quiet in pair 1. In pair 2 the processors waited 189 s for it with the old build, and 120 s with the new, and both took about 1.4 times the CPU.
+The two pairs' later ratios still agree within 0.06, except on `ordinary-day` (0.43 and 0.52). So that load and `dense-radio` are at their target, on neither side for sure. The old live run of pair 2 played on for longer, which lowers its cores.
+The paired comparison's own timing gave 0.39 on `nation` and 0.36 on `nation-attacked`. Do not quote those: it runs four old copies of every load at once, and later one new copy, so the old build meets a busier machine.

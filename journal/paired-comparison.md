@@ -65,3 +65,33 @@ Seed 7, which steered no work, of everything but `headroom`: 406 figures are the
 
 Three draws lose 10 to 17 points of delivery: 2070070068, 3070070042 and 3070070051. Of the budget of 0.3 point, Mode S has spent 0.12 in `formations`, and en route 0.16, beyond their tolerances.
 One draw had no reception at all, which the scripts could not take at first.
+
+## The account at 29fee279
+
+Seed 54001, which steered no work, of everything but `headroom`, run once: 374 figures are the same, 60 better, 14 in budget and **18 worse**. None of these is traced, or judged again on another seed.
+
+| worse | 0.6.0 | now | tolerance |
+|---|---|---|---|
+| **`rare-aircraft`: inaccurate reports; false reports; broken promises; misses** | 0 each | 1 each | 0 |
+| **Inaccurate reports** on `ordinary-day` | 0 | 1 | 0 |
+| **Odd networks: broken promises; misses.** The new miss is draw 2610010100. | 1; 1 | 2; 2 | 0 |
+| **A newcomer's mean wait for a report with both codes,** s: `rare-aircraft` | 8.2 | 9.7 | 1.1 |
+| **A new Mode S aircraft's first report,** median, s: really built networks | 6.1 | 6.7 | 0.2 |
+| Mode A/C reports with an altitude, %: `dense-radio`; `rare-aircraft`; `three-corridors` | 82.9; 81.2; 84.5 | 78.1; 79.6; 83.5 | 3; 1.4; 0.2 |
+| The same: `nation-attacked`; `free-running` | 84.0; 97.8 | 83.3; 97.1 | 0.6; 0.4 |
+| Mode A/C reports with a squawk, %: `dense-radio`; `nation-attacked` | 84.7; 88.7 | 80.0; 87.7 | 1.8; 0.8 |
+| Mode S reports with a height, %: really built networks | 28.9 | 27.0 | 0.9 |
+| Mode S reports with an altitude, %: `free-running` | 99.96 | 99.93 | 0.02 |
+
+Draws 2610010012 and 2610010142 have one more inaccurate report each. Four lose 6 to 12 points of delivery: 3610010003, 3610010009, 3610010038 and 3610010040.
+In budget are the p95 of error on seven loads, by at most 7%, and delivery on `ordinary-day`: 0.16 point of Mode S, and 0.37 from the start, tolerance included.
+
+| better, among others | 0.6.0 | now |
+|---|---|---|
+| Really built networks: inaccurate reports; misses | 18; 3 | 0; 0 |
+| Delivered from the start, %: odd networks; really built ones | 70.2; 75.3 | 73.4; 79.1 |
+| Mode A/C delivered, %: odd networks; really built ones; `dense-radio` | 71.6; 75.1; 94.8 | 76.4; 83.1; 96.0 |
+| A new Mode A/C aircraft's first report, median, s: `dense-radio`; `three-corridors`; really built networks | 3.1; 3.3; 10.4 | 2.1; 2.1; 6.4 |
+
+Chance would make about seven of 466 figures worse, and a count of one cannot tell a new fault from a rare old one. But Mode A/C's codes are rarer on five loads, which is no chance.
+Some of that may be the earlier first reports, which come before the codes are known. The longer wait for both codes is a loss all the same. The wrong codes of seed 7 did not show here.
