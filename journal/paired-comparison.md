@@ -95,3 +95,5 @@ In budget are the p95 of error on seven loads, by at most 7%, and delivery on `o
 
 Chance would make about seven of 466 figures worse, and a count of one cannot tell a new fault from a rare old one. But Mode A/C's codes are rarer on five loads, which is no chance.
 Some of that may be the earlier first reports, which come before the codes are known. The longer wait for both codes is a loss all the same. The wrong codes of seed 7 did not show here.
+
+The false report on `rare-aircraft` is of 29fee279, before [evident tracks were narrowed](evident-tracks.md) for just such reports. That seed has not been run since.
