@@ -38,6 +38,7 @@ Two rules let the camps last. A path seeks its clock only after five outliers in
 
 **The mend to try** is the last. In `OtherSources::join`, if a station's `gnss.is_astray()` and its home region's upheaval is under 300 ms old, each of its locked paths loses `locked`, `unexplained` and `in_minority`.
 It then finds its clock against the sound hearers. Adding the rule for minorities changed nothing more.
+With `--disturb` 101, 502 and 803 the worst 5 s is 99.5% too, with no inaccurate report. Without the mend, the first two give 77.2 and 99.4%. On seed 7 it is 99.6% either way, but among the attacked stations 99.1% for 99.6.
 
 It has not been through the tests or the campaigns. Look at thin skies, at cells whose hearers are all spoofed, and at repeated upheavals, where it would keep stations from their beacons.
 It does nothing for a common step of clocks that were not known to be astray. For those, the cell itself would have to join camps that are under 3 µs apart.
