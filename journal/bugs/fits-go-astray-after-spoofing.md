@@ -1,6 +1,6 @@
 # Fits go astray after spoofing ends
 
-**Open.** On `nation-attacked`, seed 55001, the spoofing of 143 stations ends at 50 s with a step back of about 2 µs. The corridor is among them.
+**Mended for this case.** On `nation-attacked`, seed 55001, the spoofing of 143 stations ends at 50 s with a step back of about 2 µs. The corridor is among them.
 From 56 s to the end the fits take 0.55 of a core, where they took 0.1. From 61 to 73 s delivery falls to between 77 and 95%. The worst 5 s is 85%, and 16% in the corridor. Three Mode S reports are 177 to 210 m off, at 66.4 s.
 Four live clusters gave 94, 99, 90 and 65%, and the last named spoofing again at 66 s, in other places. No other seed has shown it.
 
@@ -36,11 +36,24 @@ Two rules let the camps last. A path seeks its clock only after five outliers in
 | Both | 99.5 | 0 | 200 | one station's |
 | **An upheaval unlocks the paths of stations whose GNSS is astray** | 99.5 | 0 | 150 | none |
 
-**The mend to try** is the last. In `OtherSources::join`, if a station's `gnss.is_astray()` and its home region's upheaval is under 300 ms old, each of its locked paths loses `locked`, `unexplained` and `in_minority`.
+**The mend** is the last. In `OtherSources::join`, if a station's `gnss.is_astray()` and its home region's upheaval is under 300 ms old, each of its locked paths loses `locked`, `unexplained` and `in_minority`.
 It then finds its clock against the sound hearers. Adding the rule for minorities changed nothing more.
 With `--disturb` 101, 502 and 803 the worst 5 s is 99.5% too, with no inaccurate report. Without the mend, the first two give 77.2 and 99.4%. On seed 7 it is 99.6% either way, but among the attacked stations 99.1% for 99.6.
 
-It has not been through the tests or the campaigns. Look at thin skies, at cells whose hearers are all spoofed, and at repeated upheavals, where it would keep stations from their beacons.
+Three disturbed runs also gave over 99% and no inaccurate report. On seed 7 the worst 5 s stayed 99.6%, and that of the struck area fell from 99.6 to 99.1%. It keeps no new state.
+The existing tests pass. It has not been through the campaigns, or run on a cluster. Look at thin skies, at cells whose hearers are all spoofed, and at repeated upheavals, where it would keep stations from their beacons.
 It does nothing for a common step of clocks that were not known to be astray. For those, the cell itself would have to join camps that are under 3 µs apart.
 
 **Test.** None yet. One in `beacon_cell_test.cc` could step seven of eleven hearers by 2 µs, let under half hear each transmission, and ask for one camp within 5 s.
+
+**Which builds.** The worst 5 s in %, and in brackets the reports over 150 m off. The later columns have slightly disturbed input.
+
+| build | as it is | 101 | 502 |
+|---|---|---|---|
+| 0.6.0 | 98.2 | | |
+| 6efb6e8f | 96.2 | 98.9 | 99.4 |
+| 202aebbc | 99.2 | 97.1 | 84.6 |
+| e3e6aab4 | 84.9 (2) | 77.2 (14) | 99.4 |
+| 345796c8 | 85.1 (3) | 77.6 (14) | 99.4 |
+
+So the fault is old, and the changes to the fits made it worse here.
