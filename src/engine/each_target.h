@@ -5,10 +5,7 @@
 // Registers of no fixed size cannot be members of a struct, and SSSE3 is not worth its build time.
 #define HWY_DISABLED_TARGETS (HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_SSSE3)
 
-#include "engine/wide.h"
-
-// The exported `function` for the widest registers. Tests that lower the width get the plainest.
-#define WAM_WIDEST(function) \
-  (widest_register_bytes >= 64 ? HWY_DYNAMIC_DISPATCH(function) : HWY_STATIC_DISPATCH(function))
+// The exported `function` for the widest registers that Highway is allowed.
+#define WAM_WIDEST(function) HWY_DYNAMIC_DISPATCH(function)
 
 #include <hwy/foreach_target.h>

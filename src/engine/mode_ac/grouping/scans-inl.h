@@ -8,6 +8,8 @@
 #endif
 
 #include <hwy/highway.h>
+#include <array>
+#include <bit>
 #include <cstdint>
 
 #include "engine/mode_ac/grouping/scans.h"
@@ -28,9 +30,38 @@ HWY_INLINE std::uint32_t width() { return static_cast<std::uint32_t>(hn::Lanes(k
 HWY_INLINE Floats all(float value) { return hn::Set(kFloats, value); }
 HWY_INLINE Floats square(Floats values) { return hn::Mul(values, values); }
 
+template <class Mask>
+HWY_INLINE std::uint32_t bits_of(Mask passed) {
+  std::uint64_t bits = 0;
+  hn::StoreMaskBits(kFloats, hn::RebindMask(kFloats, passed),
+                    reinterpret_cast<std::uint8_t*>(&bits));
+  return static_cast<std::uint32_t>(bits);
+}
+
+// Writes those of `places` that passed, in order, and returns how many they are.
 template <class Places, class Mask>
 HWY_INLINE std::uint32_t put(Places places, Mask passed, std::uint32_t* to) {
+#if HWY_TARGET <= HWY_AVX3 && HWY_ARCH_X86
   hn::StoreU(hn::Compress(places, hn::RebindMask(kPlaces, passed)), kPlaces, to);
+#else
+  // Here Highway 1.0's Compress() has a table like this, which GCC copies to the stack at each
+  // call. That made the lanes twice as dear (journal/lanes-on-avx2.md).
+  constexpr std::size_t kWidth = hn::MaxLanes(kPlaces);
+  static constexpr auto kSetBits = [] {
+    std::array<std::array<std::uint8_t, kWidth>, 1 << kWidth> lists{};
+    for (std::size_t bits = 0; bits < lists.size(); ++bits) {
+      for (std::size_t rest = bits, count = 0; rest != 0; rest &= rest - 1) {
+        lists[bits][count++] = static_cast<std::uint8_t>(std::countr_zero(rest));
+      }
+    }
+    return lists;
+  }();
+  const auto sides =
+      hn::LoadU(hn::Rebind<std::uint8_t, decltype(kPlaces)>(), kSetBits[bits_of(passed)].data());
+  hn::StoreU(
+      hn::TableLookupLanes(places, hn::IndicesFromVec(kPlaces, hn::PromoteTo(kWholes, sides))),
+      kPlaces, to);
+#endif
   return static_cast<std::uint32_t>(hn::CountTrue(kPlaces, hn::RebindMask(kPlaces, passed)));
 }
 

@@ -17,13 +17,6 @@ namespace wam::engine::HWY_NAMESPACE {
 
 constexpr auto kLightM = static_cast<float>(kLightMetresPerNs);
 
-template <class Mask>
-HWY_INLINE std::uint32_t bits_of(Mask passed) {
-  std::uint64_t bits = 0;
-  hn::StoreMaskBits(kFloats, passed, reinterpret_cast<std::uint8_t*>(&bits));
-  return static_cast<std::uint32_t>(bits);
-}
-
 using Passed = hn::Mask<decltype(kFloats)>;
 
 HWY_INLINE Passed are_free(const Columns& columns, std::uint32_t place, std::uint32_t end) {
