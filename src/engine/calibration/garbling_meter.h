@@ -25,7 +25,7 @@ class GarblingMeter {
   void hear(const Reception& reception, const Sites& sites);
 
   // Call several times a second. The last two are the tick's.
-  void choose(Duration since_last, Shedding shedding, int put_off_pct = 0);
+  void choose(Duration since_last, std::size_t stations_heard, Shedding shedding, int put_off_pct);
 
   // By StationIndex: whether the lanes hand over all of its leftovers.
   [[nodiscard]] const std::shared_ptr<const std::vector<std::uint8_t>>& pooled() const {
@@ -34,12 +34,13 @@ class GarblingMeter {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.counts_, self.counted_s_, self.pooled_);
+    return std::tie(self.counts_, self.counted_s_, self.station_s_, self.pooled_);
   }
 
  private:
-  std::vector<float> counts_;  // By StationIndex. These two fade alike.
+  std::vector<float> counts_;  // By StationIndex. These three fade alike.
   float counted_s_ = 0;
+  float station_s_ = 0;  // That time, once for each station that was heard in it.
   std::shared_ptr<const std::vector<std::uint8_t>> pooled_ =
       std::make_shared<const std::vector<std::uint8_t>>();
 };

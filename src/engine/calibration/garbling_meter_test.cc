@@ -32,7 +32,7 @@ class Garbling : public testing::Test {
           meter.hear({.station = sites[station].id}, sites);
         }
       }
-      meter.choose(100ms, shedding, put_off_pct);
+      meter.choose(100ms, heard, shedding, put_off_pct);
     }
   }
 
@@ -40,6 +40,7 @@ class Garbling : public testing::Test {
 
   Sites sites{network()};
   GarblingMeter meter;
+  std::size_t heard = kStations;
 };
 
 TEST_F(Garbling, AllArePooledWhileTheNetworkHasFewLeftovers) {
@@ -67,13 +68,24 @@ TEST_F(Garbling, OverloadKeepsTheCrowdAndSparesTheRest) {
 }
 
 TEST_F(Garbling, ALargeNetworkIsNotPooledWholeAsItStartsOrEndsAnOverload) {
-  meter.choose(24h, Shedding::kNothing);
+  meter.choose(24h, heard, Shedding::kNothing, 0);
   hear(1, [](StationIndex) { return 50; });
   EXPECT_EQ(pooled(), 0);
   hear(
       20, [](StationIndex) { return 10; }, Shedding::kSurplus, 80);
   hear(1, [](StationIndex) { return 50; });
   EXPECT_EQ(pooled(), 0);
+}
+
+TEST_F(Garbling, NorAsItsStationsComeToAClusterThatHasHeardFewOrNone) {
+  for (const std::size_t before : {0, 5}) {
+    heard = before;
+    hear(60, [before](StationIndex station) { return station < before ? 50 : 0; });
+    EXPECT_EQ(pooled(), kStations);
+    heard = kStations;
+    hear(1, [](StationIndex) { return 50; });
+    EXPECT_LE(pooled(), before);
+  }
 }
 
 TEST_F(Garbling, AStationIsPooledWithinSecondsAndStaysThroughADip) {
