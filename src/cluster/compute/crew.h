@@ -20,6 +20,7 @@ class Crew : public std::enable_shared_from_this<Crew> {
     TickNumber next_tick = 0;
     SteadyTime progressed;
     std::uint32_t work_us = 0;    // Of its last step.
+    std::uint32_t peak_us = 0;    // Of its last few. Thinned ticks are full and empty by turns.
     std::size_t state_bytes = 0;  // When it was last saved.
   };
 

@@ -50,10 +50,10 @@ class ACrew : public TestShell, public testing::Test {
   }
 
   [[nodiscard]] ThreadTime thread_time() const override {
-    return clock = {clock.now + kStep, clock.used + kStep};
+    return clock = {clock.now + step, clock.used + step};
   }
 
-  static constexpr Duration kStep = 5ms;  // Of each unit.
+  Duration step = 5ms;  // Of each unit.
   mutable ThreadTime clock;
   std::shared_ptr<const Network> network = std::make_shared<Network>();
   engine::Calibrator calibrator;
@@ -98,6 +98,19 @@ TEST_F(ACrew, StartsAfreshInTheNextTickIfThatIsSkipped) {
   EXPECT_EQ(*yields.back().states.at(0).saved, engine::Lane(0).save());
 }
 
+TEST_F(ACrew, KeepsItsThreadsThroughEmptyTicksButNotForLong) {
+  do_all_jobs();
+  crew->start({1, kTick, share({})});
+  std::vector<std::size_t> jobs_of_ticks;
+  for (TickNumber tick = kTick + 1; tick <= kTick + 6; ++tick) {
+    crew->step({.units = 3, .ticks = {input_of(tick)}});
+    jobs_of_ticks.push_back(computations.size());
+    do_all_jobs();
+    step = 0ms;
+  }
+  EXPECT_EQ(jobs_of_ticks, (std::vector<std::size_t>{2, 2, 2, 2, 1, 1}));
+}
+
 TEST_F(ACrew, LeavesAThreadToATileOfAnEarlierTick) {
   do_a_job();
   do_a_job();
@@ -114,7 +127,7 @@ TEST_F(ACrew, LeavesAThreadToATileOfAnEarlierTick) {
   const SteadyTime before = clock.now;
   std::swap(computations[0], computations[1]);
   do_a_job();
-  EXPECT_EQ(clock.now, before + kStep);  // It looked at the clock, and took no lane.
+  EXPECT_EQ(clock.now, before + step);  // It looked at the clock, and took no lane.
   ASSERT_EQ(computations.size(), 2U);
 
   std::swap(computations[0], computations[1]);
