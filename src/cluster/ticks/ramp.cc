@@ -11,9 +11,9 @@ namespace {
 // Of the stations that are heard. The clocks are ready after 2 s, as the first fit is.
 constexpr double kRisePerS = 0.2;
 constexpr double kTimedEnough = 0.4;
-// So much more while there is room, and the share is then whole at 4.5 s. Tiles pay for new
+// So much more while there is room, and the share is then whole at 5.6 s. Tiles pay for new
 // aircraft a second or two after they are let in, so a quicker rise would overshoot.
-constexpr double kFurtherRisePerS = 0.2;
+constexpr double kFurtherRisePerS = 0.07;
 // A track outlives its last reply by some seconds.
 constexpr double kFallPerS = 0.1;
 // Half of the replies keep nearly every track up, and so the other half then brings no burst.

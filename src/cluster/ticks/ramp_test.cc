@@ -55,7 +55,7 @@ TEST_F(Ramp, OpensSoonerWhileThereIsRoom) {
   has_room = true;
   const Held held = run(20s, 1000);
   EXPECT_NEAR(to_seconds(held.reports), 2, 0.2);
-  EXPECT_NEAR(to_seconds(held.traffic), 4.6, 0.2);
+  EXPECT_NEAR(to_seconds(held.traffic), 5.6, 0.2);
 }
 
 TEST_F(Ramp, GoesOnSlowlyFromWhereTheRoomEnded) {
