@@ -8,12 +8,10 @@
 namespace wam::cluster {
 namespace {
 
-// Of the stations that are heard. The clocks are ready after 2 s, as the first fit is.
-constexpr double kRisePerS = 0.2;
-constexpr double kTimedEnough = 0.4;
-// So much more while there is room, and the share is then whole at 5.6 s. Tiles pay for new
-// aircraft a second or two after they are let in, so a quicker rise would overshoot.
-constexpr double kFurtherRisePerS = 0.07;
+// Of the stations that are heard. The clocks are ready after 2 s, as the first fit is, and the
+// share is whole at 6 s. Any sooner, and the work for new aircraft comes to a peak.
+constexpr double kRisePerS = 0.25;
+constexpr double kTimedEnough = 0.5;
 // A track outlives its last reply by some seconds.
 constexpr double kFallPerS = 0.1;
 // Half of the replies keep nearly every track up, and so the other half then brings no burst.
@@ -52,13 +50,13 @@ bool has_clocks(const Warmth& warmth, double stations) {
   return warmth.timed >= kTimedEnough * stations;
 }
 
-int share_pct_for(const Warmth& warmth, std::size_t stations, double further = 0) {
+int share_pct_for(const Warmth& warmth, std::size_t stations) {
   constexpr double kFloatsError = 0.001;
   const auto heard = static_cast<double>(stations);
   if (stations <= kMostStationsOfASmallNetwork) {
     return 100;
   }
-  const auto share_pct = static_cast<int>(100 * (warmth.tracked / heard + further) + kFloatsError);
+  const auto share_pct = static_cast<int>(100 * warmth.tracked / heard + kFloatsError);
   return has_clocks(warmth, heard) ? std::clamp(share_pct, kLeastSharePct, 100) : kLeastSharePct;
 }
 
@@ -90,11 +88,10 @@ Warmth warmth_after(const Warmth& before, const recording::Cut& cut, std::size_t
           holds_back};
 }
 
-void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations, bool has_room) {
+void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations) {
   engine::Tick& tick = cut.tick;
   const Warmth ready = as_it_begins(before, cut, static_cast<double>(stations));
-  const double further = has_room ? kFurtherRisePerS * to_seconds(tick.time - ready.time) : 0;
-  if (const int share_pct = share_pct_for(ready, stations, further); share_pct < 100) {
+  if (const int share_pct = share_pct_for(ready, stations); share_pct < 100) {
     tick.put_off_pct = std::max(tick.put_off_pct, static_cast<std::uint8_t>(100 - share_pct));
     // Until the clocks are ready, only stations that stayed could give reports.
     const bool goes_on = ready.serves && tick.number > ready.last_whole + kTicksToReachGateways;

@@ -1,4 +1,4 @@
-// Lets a large network's traffic into a cold engine as fast as there is room. Lanes and tiles are
+// Lets a large network's traffic into a cold engine gradually. Lanes and tiles are
 // several times as dear until the clocks have settled, and while every aircraft is new, in ticks
 // that are cut before any lag shows. So the clocks get a head start, and the share then grows.
 //
@@ -21,8 +21,7 @@ namespace wam::cluster {
 [[nodiscard]] Warmth warmth_after(const Warmth& before, const recording::Cut& cut,
                                   std::size_t stations);
 
-// Makes the next cut put off at least what the engine is not ready for. The share rises slowly
-// unless the cluster `has_room`.
-void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations, bool has_room);
+// Makes the next cut put off at least what the engine is not ready for.
+void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations);
 
 }  // namespace wam::cluster

@@ -25,7 +25,7 @@ class Ramp : public testing::Test {
       const Duration length = length_after(last);
       cut.tick = {
           .number = last.number + 1, .time = last.time + length, .put_off_pct = at_least_pct};
-      ramp_up(warmth, cut, stations, has_room);
+      ramp_up(warmth, cut, stations);
       warmth = warmth_after(warmth, cut, stations);
       held.reports += cut.tick.shedding == Shedding::kReports ? length : 0s;
       held.traffic += cut.tick.put_off_pct > 0 ? length : 0s;
@@ -37,34 +37,17 @@ class Ramp : public testing::Test {
 
   static void expect_a_cold_start(const Held& held) {
     EXPECT_NEAR(to_seconds(held.reports), 2, 0.2);
-    EXPECT_NEAR(to_seconds(held.traffic), 6.9, 0.3);
+    EXPECT_NEAR(to_seconds(held.traffic), 5.9, 0.3);
     EXPECT_LE(held.greatest_rise_pct, 3);
   }
 
   recording::Cut cut;
   Warmth warmth;
-  bool has_room = false;
 };
 
 TEST_F(Ramp, ALargeColdStartGivesTheClocksAHeadStartAndEndsWithin10s) {
   run(3s, 0);
   expect_a_cold_start(run(20s, 10'000));
-}
-
-TEST_F(Ramp, OpensSoonerWhileThereIsRoom) {
-  has_room = true;
-  const Held held = run(20s, 1000);
-  EXPECT_NEAR(to_seconds(held.reports), 2, 0.2);
-  EXPECT_NEAR(to_seconds(held.traffic), 5.6, 0.2);
-}
-
-TEST_F(Ramp, GoesOnSlowlyFromWhereTheRoomEnded) {
-  has_room = true;
-  run(3s, 1000);
-  const int put_off_pct = cut.tick.put_off_pct;
-  has_room = false;
-  run(1s, 1000);
-  EXPECT_NEAR(put_off_pct - cut.tick.put_off_pct, 20, 2);
 }
 
 TEST_F(Ramp, IsToldFromAnOverloadThatPutsMoreOff) {
@@ -106,7 +89,7 @@ TEST_F(Ramp, StationsThatReturnStopNoReportsOfThoseThatStayed) {
   run(20s, 24);
   const Held held = run(20s, 1000);
   EXPECT_LE(held.reports, 150ms);
-  EXPECT_NEAR(to_seconds(held.traffic), 6.9, 0.4);
+  EXPECT_NEAR(to_seconds(held.traffic), 5.9, 0.4);
 }
 
 TEST_F(Ramp, AShortOutageOrOneOfHalfTheStationsCostsNothingMore) {
@@ -122,7 +105,7 @@ TEST_F(Ramp, TheEndOfALongDeepOverloadIsGradualButStopsNoReports) {
   run(1min, 1000, 96);
   const Held held = run(10s, 1000);
   EXPECT_EQ(held.reports, 0s);
-  EXPECT_NEAR(to_seconds(held.traffic), 4.6, 0.3);
+  EXPECT_NEAR(to_seconds(held.traffic), 3.7, 0.3);
 }
 
 TEST_F(Ramp, ABriefOrMildOverloadEndsAtOnce) {

@@ -48,7 +48,7 @@ void Capacity::learn(const TickQueue::Reading& reading, Duration length, bool is
     calm_ += step / kCalmRiseDivisorIfIdle;
   }
   calm_ = std::clamp(std::min(calm_, reading.queue), kLeastCalm, kMostCalm);
-  const bool is_calm = !is_short || !has_queue(reading);
+  const bool is_calm = !is_short || reading.queue < calm_ + kAim / 2;
   calm_for_ = is_calm ? calm_for_ + step * (is_short ? 1 : kBolderIfIdle) : 0s;
 
   // While a queue stands, the cluster can do about what it takes in, whoever has decided that.
@@ -63,10 +63,6 @@ void Capacity::learn(const TickQueue::Reading& reading, Duration length, bool is
   const double per_s =
       target > work_ ? kRisePerS * (1 + to_seconds(calm_for_) / to_seconds(kBolderIn)) : fall_per_s;
   work_ = std::min(std::lerp(work_, target, std::min(per_s * to_seconds(step), 1.0)), kMostWork);
-}
-
-bool Capacity::has_queue(const TickQueue::Reading& reading) const {
-  return reading.queue >= calm_ + kAim / 2;
 }
 
 double Capacity::room(const TickQueue::Reading& reading, double most_slowness) const {

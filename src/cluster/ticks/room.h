@@ -24,7 +24,6 @@ class Capacity {
   [[nodiscard]] double room(const TickQueue::Reading& reading, double most_slowness = 1) const;
 
   [[nodiscard]] bool is_enough() const { return work_ >= 1; }
-  [[nodiscard]] bool has_queue(const TickQueue::Reading& reading) const;  // Beyond the calm one.
 
  private:
   double work_;
