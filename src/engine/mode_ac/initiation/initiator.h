@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "engine/mode_ac/initiation/discovery.h"
-#include "engine/mode_ac/interrogations/sweeps.h"
 
 namespace wam::engine {
 
@@ -34,12 +33,11 @@ class Initiator {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.savings_, self.since_beams_);
+    return std::tie(self.savings_);
   }
 
  private:
-  std::int64_t savings_ = 0;           // Beyond those that it begins with.
-  Duration since_beams_ = kUsualTurn;  // Since one was last searched, up to a turn.
+  std::int64_t savings_ = 0;  // Beyond those that it begins with.
 };
 
 }  // namespace wam::engine
