@@ -7,6 +7,7 @@ namespace wam::engine::test_flights {
 namespace {
 
 using testing::IsEmpty;
+using testing::Not;
 using testing::SizeIs;
 
 constexpr Duration kLength = 14s;
@@ -127,6 +128,31 @@ TEST_F(GarbledCrowd, AircraftAreKeptWhenTheLinksSlowDownByMoreThanATick) {
   sky.adjust = [](Context::Parts& parts) {
     parts.prompt_delay += parts.tick.time > kStart + 9s ? 200ms : 0ms;
   };
+  const auto targets = publish(sky, kLength).by_target();
+  ASSERT_THAT(targets, SizeIs(aircraft.size()));
+  for (const auto& [target, reports] : targets) {
+    EXPECT_GT(reports.back().time, kStart + kLength - 2s);
+  }
+}
+
+TEST_F(GarbledCrowd, ASearchReportsNoReplyThatIsFarOlderThanUsual) {
+  const WallTime stall = kStart + 9s;
+  sky.link = [=](StationId, WallTime sent) {
+    return sent > stall && sent < stall + 700ms ? 330ms : 30ms;
+  };
+  send_garbled(kLength, kLength);
+  const std::vector<Report> reports = publish(sky, kLength).reports;
+  ASSERT_THAT(reports, Not(IsEmpty()));
+  EXPECT_LT(reports.front().time, stall);
+  EXPECT_GT(reports.back().time, stall + 1s);
+  for (const Report& report : reports) {
+    EXPECT_LE(report.published - report.time, 300ms);
+  }
+}
+
+TEST_F(GarbledCrowd, AircraftAreKeptWhenTheirLinksStayLaterThanTheNetworks) {
+  sky.link = [](StationId, WallTime sent) { return sent > kStart + 7s ? 330ms : 30ms; };
+  send_garbled(kLength, kLength);
   const auto targets = publish(sky, kLength).by_target();
   ASSERT_THAT(targets, SizeIs(aircraft.size()));
   for (const auto& [target, reports] : targets) {

@@ -137,20 +137,23 @@ bool ModeAcTracker::Step::may_have_crossed(Track& track) {
 
 // False if it must wait on.
 bool ModeAcTracker::Step::settle(const Held& held) {
-  constexpr Duration kOldest = 500ms;
-
-  if (context_.tick().time - held.draft.report.time > kOldest) {
-    ++refusals_[Refusal::kAmbiguous];
-    return true;
-  }
+  const Duration age = context_.tick().time - held.draft.report.time;
+  bool fresh = false;
   bool cleared = false;
   table_.tracks_near(held.ground_m, [&](const Track& track, std::uint32_t row) {
-    if (track.target() == held.draft.report.target && !may_have_crossed(table_.tracks()[row])) {
+    if (track.target() != held.draft.report.target || !track.is_fresh(age, context_)) {
+      return;
+    }
+    fresh = true;
+    if (!may_have_crossed(table_.tracks()[row])) {
       hand_over(table_.tracks()[row], held.draft);
       cleared = true;
     }
   });
-  return cleared;
+  if (!fresh) {
+    ++refusals_[Refusal::kAmbiguous];
+  }
+  return cleared || !fresh;
 }
 
 }  // namespace wam::engine
