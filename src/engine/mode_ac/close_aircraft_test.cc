@@ -234,25 +234,36 @@ Shown emergency_beside_a_wingman(Code code, int aside_m, std::uint64_t seed) {
   return shown;
 }
 
-// From 80 m apart the wingman sometimes hides it, or takes it. Which skies those are hangs on every
-// plot, so they are counted. journal/ears.md has where the limits come from.
 TEST(CloseAircraft, AnEmergencyIsShownThoughAWingmanAddsPulsesToIt) {
-  EXPECT_GE(emergency_beside_a_wingman(07700, 60, 1).reports, 15);
+  const auto expect_shown = [](Code code, int aside_m, std::uint64_t seed, int reports) {
+    const Shown shown = emergency_beside_a_wingman(code, aside_m, seed);
+    EXPECT_GE(shown.all, 15U) << aside_m;
+    EXPECT_GE(shown.reports, reports) << aside_m;
+    EXPECT_EQ(shown.far_off, 0) << aside_m;
+  };
+  expect_shown(07700, 60, 1, 15);
+  for (int aside_m = 20; aside_m <= 150; aside_m += 10) {
+    expect_shown(aside_m % 20 == 0 ? 07700 : 07500, aside_m, aside_m, 14);
+  }
+}
+
+// From 80 m apart the wingman sometimes hides it, or takes it, so those skies are counted.
+// journal/emergencies-and-codes.md has the counts.
+TEST(CloseAircraft, AWingmanSeldomHidesOrTakesAnEmergency) {
   int seldom_shown = 0;
   int far_off = 0;
   for (int aside_m = 20; aside_m <= 150; aside_m += 10) {
     const Code code = aside_m % 20 == 0 ? 07700 : 07500;
     for (int sky = 0; sky < 20; ++sky) {
       const Shown shown = emergency_beside_a_wingman(code, aside_m, aside_m + 1000 * sky);
-      EXPECT_TRUE(sky > 0 || shown.all >= 15) << aside_m;
       seldom_shown += shown.reports < 14 ? 1 : 0;
       far_off += shown.far_off;
     }
     EXPECT_TRUE(aside_m >= 80 || seldom_shown == 0) << aside_m;
     EXPECT_TRUE(aside_m >= 100 || far_off == 0) << aside_m;
   }
-  EXPECT_LE(seldom_shown, 22);
-  EXPECT_LE(far_off, 11);
+  EXPECT_LE(seldom_shown, 12);
+  EXPECT_LE(far_off, 8);
 }
 
 // Flight level 202 is 7710.

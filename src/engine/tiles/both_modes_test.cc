@@ -51,6 +51,23 @@ TEST(BothModes, AnEmergencyThatOnlyModeARepliesCarryIsShownWhileItLasts) {
   }
 }
 
+// There its lane places it only every 2 s or so.
+TEST(BothModes, EnRouteSuchAnEmergencyIsShownFromTheSecondPassOfARadar) {
+  constexpr Duration kTurn = 4300ms;
+  const OldAircraft aircraft = straight({40, 0, 9000}, {0.07, 0, 0}, kEmergency);
+  for (Duration first = 8s; first < 13s; first += 500ms) {
+    Sky sky;
+    sky.fly(aircraft.flight, 0s, 30s);
+    interrogate(sky, {&aircraft, 1}, first, 30s, kTurn);
+    std::vector<Report> reports = publish(sky, 30s).reports;
+    std::erase_if(reports,
+                  [&](const Report& one) { return one.time < kStart + first + kTurn + 100ms; });
+    ASSERT_GE(reports.size(), 2U);
+    ASSERT_LE(reports.size(), 4U);
+    EXPECT_EQ(reports.front().squawk, kEmergency) << to_seconds(first);
+  }
+}
+
 TEST(BothModes, ASquawkFromModeSIsNullOnceModeARepliesCarryOnlyOthers) {
   for (const auto& [before, field] :
        {std::pair{kEmergency, kEmergencyInModeS}, {kOwn, kOwnInModeS}}) {

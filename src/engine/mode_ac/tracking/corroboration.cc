@@ -209,7 +209,7 @@ void Corroboration::note(const Aside& reply, WallTime time, const OwnCodes& own)
   if (reply.code == 0 || is_own_level(reply.code, own)) {
     return;
   }
-  if (!reply.has_a_target) {
+  if (!reply.has_a_target || (reply.code == emergency_ && lives_on_its_sum(time, own))) {
     note_emergency(reply.code, reply.stations, time);
   } else if (reply.code == emergency_) {
     emergency_at_ = {};
@@ -301,6 +301,14 @@ bool Corroboration::needs_the_emergency(Code sum, WallTime now) const {
   return has_complement && others != sum;
 }
 
+// The sender then seldom answers alone, so a target that it has is seldom reported.
+bool Corroboration::lives_on_its_sum(WallTime now, const OwnCodes& own) const {
+  const Read& commonest = *std::ranges::max_element(read_, {}, [&](const Read& read) {
+    return is_own_level(read.code, own) ? 0 : read.receptions_at(now);
+  });
+  return is_part_of(commonest.code, emergency_) && needs_the_emergency(commonest.code, now);
+}
+
 // As 7500 is of 7000 and 4500. A faint reply loses pulses too, but not at several stations alike.
 // A knob passes 7300 and 7400 on its way to 7700, so of the codes that ended before the pass in
 // which that began, no two are added together.
@@ -353,6 +361,15 @@ std::optional<Code> Corroboration::emergency(WallTime now, const OwnCodes& own) 
   return age <= kBeamPass || (age < kPartLasts && std::ranges::any_of(read_, is_sum))
              ? std::optional(emergency_)
              : std::nullopt;
+}
+
+// One transponder may send a military code too, but never the sum.
+bool Corroboration::is_wingmans(Code code, WallTime now, const OwnCodes& own) const {
+  const auto is_sum = [&](const Read& read) {
+    return read.code == (code | emergency_) && now - read.time < kPartLasts;
+  };
+  return !holds(code, emergency_) && !holds(emergency_, code) && !is_own_level(code, own) &&
+         std::ranges::any_of(read_, is_sum);
 }
 
 // A search takes only the receptions that hold the code which it seeks, so the pulses that they

@@ -60,6 +60,9 @@ class Corroboration {
   // An emergency code that has come alone from its place in this pass. Or one that did lately, if
   // this pass's replies are its sum with a wingman's squawk.
   [[nodiscard]] std::optional<Code> emergency(WallTime now, const OwnCodes& own) const;
+  // Whether a reply with `code` is a wingman's alone, and so places the wingman and not the sender
+  // of that emergency.
+  [[nodiscard]] bool is_wingmans(Code code, WallTime now, const OwnCodes& own) const;
   [[nodiscard]] WallTime emergency_at() const { return emergency_at_; }
 
   template <class Self>
@@ -113,6 +116,8 @@ class Corroboration {
   // Whether the codes show a second aircraft at its place.
   [[nodiscard]] bool has_wingman(Code squawk, WallTime now) const;
   [[nodiscard]] bool needs_the_emergency(Code sum, WallTime now) const;
+  // Whether most of its Mode A replies are the emergency's sum with a wingman's squawk.
+  [[nodiscard]] bool lives_on_its_sum(WallTime now, const OwnCodes& own) const;
   [[nodiscard]] bool is_sum_of_lone_squawks(Code code, WallTime now) const;
   void note_clean(const CodeReading& reading, WallTime time, const OwnCodes& own, Read& read);
   void note_emergency(Code code, std::size_t stations, WallTime time);

@@ -23,7 +23,12 @@ class ModeAcTracker {
     // tracker.
     std::vector<std::pair<const Plot*, const Sighting*>> of_mode_s;
     std::vector<std::pair<Report, Sighting>> of_followers;
+    // For their squawks. It has all of `of_mode_s`, and the replies between two sightings.
+    std::vector<std::pair<const Plot*, const Sighting*>> codes_of_mode_s;
     std::uint64_t search_ns = 0;  // About what searching cost, by count.
+
+    // `clutter_per_s` is as ModeSNeighbour::is_shown_by() takes it.
+    void add(const Plot& plot, const ModeSNeighbour& sender, double clutter_per_s);
   };
 
   // New tracks take their ids from `next_id`.

@@ -17,8 +17,6 @@ using maths::square;
 // A jet's flight in a second and a half, and the error of a poor plot.
 constexpr double kLeastFootprintM = 1200;
 
-constexpr Duration kLateSighting = 3500ms;
-
 // One standard deviation of each.
 constexpr double kAnySpeedMPerS = 180;
 constexpr double kSpeedErrorMPerS = 6;

@@ -32,6 +32,8 @@ namespace wam::engine {
 
 // A Mode S transponder squitters so often, so for that long it is taken to be still there.
 constexpr Duration kSquitterEvery = 1s;
+// Between reports its lane solves few replies, so only a longer gap tells of trouble.
+constexpr Duration kLateSighting = 3500ms;
 
 // A plain value that serial.h can encode.
 struct ModeSNeighbour {

@@ -64,7 +64,9 @@ void Track::draft(const Assignment& reply, const Fix& fix, Height offset, const 
   }
   const std::optional<SureReceptions> sure = sure_receptions(
       cues, used_members(reply.members, fix), motion_.overall().covariance.topLeftCorner<3, 3>());
-  if (!sure || (draft_ && sure->doubt > draft_doubt_)) {
+  const bool is_wingmans = corroboration_.is_wingmans(reply.reading.code, time(), own_codes());
+  if (!sure || (draft_ && std::pair(is_wingmans, sure->doubt) >
+                              std::pair(draft_is_wingmans_, draft_doubt_))) {
     return;
   }
   if (std::optional<Draft> draft =
@@ -72,6 +74,7 @@ void Track::draft(const Assignment& reply, const Fix& fix, Height offset, const 
       draft && !course_.may_be_dragged(draft->report.stations, context)) {
     draft_ = std::move(draft);
     draft_doubt_ = sure->doubt;
+    draft_is_wingmans_ = is_wingmans;
   }
 }
 
@@ -181,7 +184,8 @@ std::optional<Draft> Track::take_draft() {
   if (draft_ && draft_->report.accuracy.major_cm >= kEvidentCm) {
     evident_at_ = {};
   }
-  if (draft_ && !is_in_crowd() && (!draft_->report.squawk || draft_->squawk_in_doubt)) {
+  if (draft_ && !draft_is_wingmans_ && !is_in_crowd() &&
+      (!draft_->report.squawk || draft_->squawk_in_doubt)) {
     if (const std::optional<Code> emergency = corroboration_.emergency(time(), own_codes())) {
       draft_->report.squawk = emergency;
       draft_->report.squawk_stale = corroboration_.emergency_at() <= cadence_.last_report();

@@ -242,10 +242,9 @@ void ModeAcTracker::Step::commit(const Decision& decision) {
 
 void ModeAcTracker::Step::offer_to_gaps(const ModeSNeighbour& neighbour, const Assignment& reply) {
   const Plot* plot = reply.detection->plot;
-  if (plot != nullptr && plot->firm() &&
-      neighbour.is_shown_by(plot->code, plot->time, reply.detection->clutter.per_s) &&
-      reply.gain > kTellingGain && reply.members == (MemberMask{1} << plot->hearings.size()) - 1) {
-    yield_.of_mode_s.emplace_back(plot, &neighbour.last);
+  if (plot != nullptr && plot->firm() && reply.gain > kTellingGain &&
+      reply.members == (MemberMask{1} << plot->hearings.size()) - 1) {
+    yield_.add(*plot, neighbour, reply.detection->clutter.per_s);
   }
 }
 
