@@ -1,4 +1,5 @@
 // Which targets of the two centres are shown as one aircraft.
+#include <gtest/gtest-spi.h>
 #include <cstdlib>
 
 #include "feed/joining/test_joining.h"
@@ -179,29 +180,54 @@ struct CodelessSky {
   std::array<std::array<double, 60>, 2> shown_from{};
 };
 
+struct Naming {
+  bool has_passed = false;  // An id, from one aircraft to another.
+  std::size_t lone_renamed = 0;
+};
+
+Naming naming_as_a_centre_dies(std::uint64_t seed) {
+  CodelessSky world(seed);
+  world.sky.faults[0].cut = {1, 11};
+  world.run_until(world.sky.uniform(6, 20));
+  world.sky.faults[0].is_dead = true;
+  world.run_until(40);
+  Naming naming;
+  std::map<engine::Target, std::size_t> bearers;
+  std::set<std::pair<std::size_t, engine::Target>> lone_names;
+  for (const Line& line : world.sky.lines) {
+    if (bearers.try_emplace(line.report.target, line.aircraft).first->second != line.aircraft) {
+      naming.has_passed = true;
+    }
+    if (line.aircraft < CodelessSky::kLone) {
+      lone_names.emplace(line.aircraft, line.report.target);
+    }
+  }
+  naming.lone_renamed = lone_names.size() - CodelessSky::kLone;
+  return naming;
+}
+
 // WAM_JOINING_SEEDS gives more.
 TEST_F(Joining, LoneTargetsKeepTheirIdsAndNeighboursNeverSwapWhateverCodesTheCentresLack) {
   const char* const more = std::getenv("WAM_JOINING_SEEDS");
   const std::uint64_t seeds = more != nullptr ? std::stoull(more) : 60;
   std::size_t lone_renamed = 0;
   for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
-    CodelessSky world(seed);
-    world.sky.faults[0].cut = {1, 11};
-    world.run_until(world.sky.uniform(6, 20));
-    world.sky.faults[0].is_dead = true;
-    world.run_until(40);
-    std::map<engine::Target, std::size_t> bearers;
-    std::set<std::pair<std::size_t, engine::Target>> lone_names;
-    for (const Line& line : world.sky.lines) {
-      ASSERT_EQ(bearers.try_emplace(line.report.target, line.aircraft).first->second, line.aircraft)
-          << "seed " << seed;
-      if (line.aircraft < CodelessSky::kLone) {
-        lone_names.emplace(line.aircraft, line.report.target);
-      }
-    }
-    lone_renamed += lone_names.size() - CodelessSky::kLone;
+    const Naming naming = naming_as_a_centre_dies(seed);
+    ASSERT_FALSE(naming.has_passed) << "seed " << seed;
+    lone_renamed += naming.lone_renamed;
   }
   EXPECT_LE(lone_renamed, seeds * CodelessSky::kLone / 50);
+}
+
+// journal/bugs/codeless-target-lost-at-a-change-of-centre.md
+TEST(KnownBug, AChangeOfCentreCanPassAnIdToANeighbour) {
+  const bool has_passed = naming_as_a_centre_dies(1244).has_passed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_passed), "has_passed");
+}
+
+TEST(KnownBug, AChangeOfCentreCanRenameATargetWithNoCodes) {
+  const std::size_t renamed = naming_as_a_centre_dies(4).lone_renamed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(renamed, 0U), "renamed");
 }
 
 TEST_F(Joining, TwoAircraftOnOneAddressKeepTheirNames) {
