@@ -7,12 +7,13 @@ import argparse
 import contextlib
 import os
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
 from functools import partial
 from pathlib import Path
-from typing import Callable
+from typing import IO, Callable, Iterator
 
 import numpy as np
 
@@ -40,6 +41,9 @@ LD_LIBRARY_PATH=$kit/bin PYTHONPATH=$kit/python exec python3 -B "$kit/python/sep
 QUIET_END_S = 20  # So that the verdict has to follow the stations' silence.
 PATIENCE_S = 240  # For the all-clear after that.
 SERVICE = "service.txt"
+TAPE = "receptions.tape"
+ENVELOPE_HEADER_BYTES = 8
+ENVELOPE_DIGEST_BYTES = 8
 
 
 class Machine:
@@ -90,12 +94,39 @@ def pack(options: argparse.Namespace) -> None:
     (options.kit / "check").chmod(0o755)
 
 
+@contextlib.contextmanager
+def flown(here: Machine, start_s: int, file: str, *more: str) -> Iterator[list[str]]:
+    """A command that flies the run, and writes one of its files to standard output."""
+    with tempfile.TemporaryDirectory() as world:
+        Path(world, "truth.csv").symlink_to(os.devnull)
+        Path(world, file).symlink_to("/dev/stdout")
+        yield here.simulate(start_s, "--out", world, "--overwrite", *more)
+
+
+def reels(tape: IO[bytes]) -> Iterator[bytes]:
+    """Each is an envelope (docs/encoding.md), whose payload begins with its station's id."""
+    while header := tape.read(ENVELOPE_HEADER_BYTES):
+        yield header + tape.read(int.from_bytes(header[-4:], "little") + ENVELOPE_DIGEST_BYTES)
+
+
+def make_tape(here: Machine) -> None:
+    """Keeps only this sender's stations, since a whole tape of ten minutes can fill a disk."""
+    part, parts = here.plan.senders.index(here.host), len(here.plan.senders)
+    here.world.mkdir()
+    with flown(here, TAPE_START_S, TAPE, "--tape") as command, subprocess.Popen(
+            command, stdout=subprocess.PIPE, pipesize=load.PIPE_BYTES) as simulator, open(
+            here.world / TAPE, "wb") as tape:
+        assert simulator.stdout
+        tape.writelines(reel for reel in reels(simulator.stdout)
+                        if reel[ENVELOPE_HEADER_BYTES] % parts == part)
+    if simulator.returncode:
+        sys.exit("the simulator failed")
+
+
 def warm(here: Machine, _: argparse.Namespace) -> None:
     """Makes a sender's tape, or the consumer's truth."""
     if here.host in here.plan.senders:
-        here.world.mkdir()
-        (here.world / "truth.csv").symlink_to(os.devnull)
-        harness.run(*here.simulate(TAPE_START_S, "--out", here.world, "--overwrite", "--tape"))
+        make_tape(here)
     elif here.host == here.plan.consumer:
         harness.run(*here.simulate(TAPE_START_S, "--out", here.world, "--no-receptions"))
 
@@ -127,8 +158,7 @@ def starve(here: Machine, options: argparse.Namespace) -> None:
 def send(here: Machine) -> None:
     part = here.plan.senders.index(here.host) + 1
     play = [here.kit.wam, "play", here.world, "--tape", "--connections-per-station",
-            separate_machines.shift_for(here.start_s()), f"--share={part}/{len(here.plan.senders)}",
-            "--cluster", here.cluster("concentrator")]
+            separate_machines.shift_for(here.start_s()), "--cluster", here.cluster("concentrator")]
     with load.acknowledged(play, layout.named(here.out, layout.ACKED, str(part))):
         pass
 
@@ -181,11 +211,8 @@ def digest_part(command: list[str], whole: Path, readers: list[str], host: str) 
 
 def digest_sent(here: Machine, readers: list[str]) -> None:
     """Flies the run again, so that neither the tape nor the player is taken at its word."""
-    with tempfile.TemporaryDirectory() as world:
-        Path(world, "truth.csv").symlink_to(os.devnull)
-        Path(world, "receptions.csv").symlink_to("/dev/stdout")
-        digest_part(here.simulate(here.start_s(), "--out", world, "--overwrite"),
-                    here.out / layout.SENT, readers, here.host)
+    with flown(here, here.start_s(), "receptions.csv") as command:
+        digest_part(command, here.out / layout.SENT, readers, here.host)
 
 
 def judge_service(here: Machine) -> None:
