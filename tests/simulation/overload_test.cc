@@ -176,7 +176,7 @@ TEST_P(AFivefoldOverloadAmidABacklog, GivesNoLateReport) {
   Outsiders outsiders{world};
   const Duration onset = overload_amid_a_backlog(world, outsiders, GetParam());
   EXPECT_LE(to_ms(service_between(world, 5s, onset + 8s).oldest), 1500);
-  EXPECT_LE(to_ms(longest_wait_for_a_tick(world, onset, onset + 8s, Emptied::kCounts)), 2500);
+  EXPECT_LE(to_ms(longest_wait_for_a_tick(world, onset, onset + 8s)), 2500);
   EXPECT_LE(to_ms(longest_wait_for_a_tick(world, onset + 4s, onset + 8s)), 1500);
   speed_up(world);
   world.timeline.run_for(15s);
