@@ -47,8 +47,8 @@ Duration CostedCores::compute(NodeId node, const Action& work) {
 void CostedCores::calibrate_through(engine::TickNumber tick) {
   const Duration now = world_.timeline.now();
   while (host_->calibrated < std::min(tick, costs.newest())) {
-    host_->calibrated_at = std::max(host_->calibrated_at, now) +
-                           charge(costs.of(++host_->calibrated).calibrator, true);
+    const double seconds = costs.of(++host_->calibrated).calibrator * host_->calibration_slowness;
+    host_->calibrated_at = std::max(host_->calibrated_at, now) + charge(seconds, true);
     ends_at_ = std::max(ends_at_, host_->calibrated_at);
   }
 }

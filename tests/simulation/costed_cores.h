@@ -35,12 +35,16 @@ class CostedCores {
   // The share of the time in which that node may run.
   [[nodiscard]] double allowance(NodeId node) const { return allowance(hosts_.at(node)); }
 
+  // Its calibrator alone takes that many times as long.
+  void slow_calibration(NodeId node, double times) { hosts_.at(node).calibration_slowness = times; }
+
   NationCosts costs;
   std::optional<double> confined_to;  // The share that each node gets of the cores that it needs.
 
  private:
   struct Host {
     double slowness = 1;
+    double calibration_slowness = 1;
     std::array<Duration, kCores> free_at{};
     engine::TickNumber calibrated = 0;
     Duration calibrated_at{};

@@ -1,5 +1,6 @@
 // A tile is so dear, in bursts, that cuts name it as late.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "audit.h"
@@ -21,6 +22,7 @@ struct Served {
   Duration oldest_of_mode_ac{};
   std::set<engine::Target> targets;
   Duration longest_wait{};  // Of ticks that no checkpoint makes wait for the crowd.
+  Duration longest_wait_at_a_checkpoint{};
   int ticks_shed = 0;
 };
 
@@ -32,9 +34,10 @@ Served served_in(const World& world) {
       continue;
     }
     const WallTime sent = Timeline::kStart + sighting.at;
-    if (number % cluster::kCheckpointTicks > 12) {
-      served.longest_wait = std::max(served.longest_wait, sent - publication.tick.time);
-    }
+    Duration& longest = number % cluster::kCheckpointTicks > 12
+                            ? served.longest_wait
+                            : served.longest_wait_at_a_checkpoint;
+    longest = std::max(longest, sent - publication.tick.time);
     served.ticks_shed += publication.tick.shedding != engine::Shedding::kNothing ? 1 : 0;
     for (const engine::Report& report : publication.reports) {
       served.targets.insert(report.target);
@@ -82,6 +85,22 @@ TEST_P(ACrowd, DelaysOnlyItselfAndLosesNoReport) {
   // At most for one step of a burst, and not for all three.
   EXPECT_LE(to_ms(served.longest_wait - usual.longest_wait), 70);
   stop_and_audit(world);
+}
+
+Duration wait_that_checkpoints_add(Duration in_a_burst) {
+  Scene scene(3, 3);
+  crowd_the_tiles(scene.world, in_a_burst);
+  scene.world.timeline.run_for(kWarm + 60s);
+  const Served served = served_in(scene.world);
+  return served.longest_wait_at_a_checkpoint - served.longest_wait;
+}
+
+// Bursts drift against the checkpoints, and meet one within a minute.
+TEST(KnownBug, ACrowdsBurstThatMeetsACheckpointDelaysEveryReport) {
+  EXPECT_LE(to_ms(wait_that_checkpoints_add(10ms)), 25);
+  const Duration added = wait_that_checkpoints_add(70ms);
+  EXPECT_LE(to_ms(added), 250);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(added), 25), "added");
 }
 
 TEST_P(ACrowd, ThatCrashesSkipsATickThatIsAlreadyPublished) {

@@ -1,5 +1,6 @@
 // A nation's third copy has too few cores for its units, and then another node is lost.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "costed_cores.h"
@@ -81,6 +82,28 @@ TEST(AThirdCopyShortOfCores, KeepsFewerUnitsAndGivesNoLateReportAtALoss) {
     EXPECT_LE(to_ms(silence), to_ms(kLongestSilence)) << seed;
     EXPECT_LE(to_ms(nation.oldest_report()), 1500) << seed;
   }
+}
+
+Duration silence_after_a_loss_beside_a_calibrator(double times_as_slow) {
+  World world(1, 3, kCrowdStations);
+  CostedCores cores(world, 1, 1);
+  Outsiders outsiders{world};
+  world.timeline.run_for(2s);
+  outsiders.agents.emplace_back(world, std::set{kFirstCrowdStation});
+  world.timeline.run_for(10s);
+  cores.slow_calibration(kSlow, times_as_slow);
+  world.timeline.run_for(8s);
+  EXPECT_LE(to_ms(longest_wait_for_a_tick(world, 12s, 20s)), 250);
+  world.process(kLost)->life()->pause();
+  world.timeline.run_for(4s);
+  return longest_wait_for_a_tick(world, 20s, 24s);
+}
+
+// Calibration takes a fifth of a core, and cannot be shared out. journal/slow-third-copy.md
+TEST(KnownBug, ANodeThatCannotKeepUpWithCalibrationIsNoThirdCopy) {
+  EXPECT_LE(to_ms(silence_after_a_loss_beside_a_calibrator(2)), to_ms(kLongestSilence));
+  const Duration silence = silence_after_a_loss_beside_a_calibrator(8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(silence), to_ms(kLongestSilence)), "silence");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // A network of so many stations that its ticks are long.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/ticks/tick_length.h"
@@ -36,6 +37,29 @@ TEST(LargeNetwork, StationsThatReturnCostThoseThatStayedNoReport) {
   EXPECT_GT(world.witness.ticks().rbegin()->second.publication.tick.put_off_pct, 0);
   world.timeline.run_for(3s);
   EXPECT_GE(service_between(world, 14s, 19s).reports, service_between(world, 9s, 14s).reports - 1);
+}
+
+// The verdicts that name an overload, in a cold start on machines that have room once it is warm.
+int verdicts_of_overload(double slowness) {
+  World world(1, 3, kCrowdStations);
+  const CostedCores cores(world, slowness, 1);
+  Outsiders outsiders{world};
+  world.timeline.run_for(2s);
+  outsiders.agents.emplace_back(world, std::set{kFirstCrowdStation});
+  world.timeline.run_for(16s);
+  EXPECT_EQ(world.witness.ticks().rbegin()->second.publication.tick.put_off_pct, 0);
+  int verdicts = 0;
+  for (const auto& [number, sighting] : world.witness.ticks()) {
+    const std::optional<engine::Verdict>& verdict = sighting.publication.verdict;
+    verdicts += verdict && verdict->has(engine::Cause::kOverloaded) ? 1 : 0;
+  }
+  return verdicts;
+}
+
+TEST(KnownBug, ARampThatMeetsAQueueIsCalledAnOverload) {
+  EXPECT_EQ(verdicts_of_overload(0.2), 0);
+  const int verdicts = verdicts_of_overload(1.2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdicts, 0), "verdicts");
 }
 
 TEST(LargeNetwork, WhoseCalibratorLearnsAfterEachTickKeepsThePromisesThroughFaults) {

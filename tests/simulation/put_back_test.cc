@@ -1,5 +1,6 @@
 // Every node starts on an older disk, or an empty one, with no `wam restore`.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/error.h"
@@ -364,23 +365,35 @@ TEST(PutBack, ALostHistorysCutsWithoutItsSettingsReplaceNothing) {
 }
 
 // A promise does not say whose history it is of, so it is kept, by a new epoch.
+Duration wait_for_a_lost_historys_promise(std::uint64_t seed) {
+  World world(seed, 3);
+  const Outsiders outsiders{world};
+  world.timeline.run_for(6s);
+  const std::uint64_t founding = world.settings().lineage.at(0).id;
+  Machine& machine = *world.machines.at(3);
+  machine.kill();
+  machine.disk.restore({});
+  recording::Recording(machine.disk, kDataFolder).save_promise(world.settings().since.epoch + 3600);
+  machine.start();
+  world.timeline.run_for(12s);
+  EXPECT_EQ(world.settings().lineage.at(0).id, founding);
+  EXPECT_TRUE(world.process(1)->node().status().serving);
+  return longest_wait_for_a_tick(world, 6s, 18s);
+}
+
 TEST(PutBack, AVotersDiskWithOnlyALostHistorysPromiseHoldsNoReportUp) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    World world(seed, 3);
-    const Outsiders outsiders{world};
-    world.timeline.run_for(6s);
-    const std::uint64_t founding = world.settings().lineage.at(0).id;
-    Machine& machine = *world.machines.at(3);
-    machine.kill();
-    machine.disk.restore({});
-    recording::Recording(machine.disk, kDataFolder)
-        .save_promise(world.settings().since.epoch + 3600);
-    machine.start();
-    world.timeline.run_for(12s);
-    EXPECT_EQ(world.settings().lineage.at(0).id, founding);
-    EXPECT_TRUE(world.process(1)->node().status().serving);
-    EXPECT_LE(to_ms(longest_wait_for_a_tick(world, 6s, 18s)), 1000) << seed;
+    EXPECT_LE(to_ms(wait_for_a_lost_historys_promise(seed)), 1000) << seed;
   }
+}
+
+// In about one run of ten, etcd is slow to found that epoch. journal/changed-tests-0.7.0.md
+TEST(KnownBug, ALostHistorysPromiseCanHoldReportsUp) {
+  Duration longest{};
+  for (std::uint64_t seed = 4; seed <= 150 && longest <= 1s; ++seed) {
+    longest = wait_for_a_lost_historys_promise(seed);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), 1000), "longest");
 }
 
 // As on an archive that ends before a later start of the cluster.
