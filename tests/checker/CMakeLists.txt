@@ -14,18 +14,25 @@ add_test(NAME checker.drill_of_one_cluster
 set_tests_properties(checker.drill_of_one_cluster PROPERTIES LABELS processes TIMEOUT 400
                      RUN_SERIAL ON SKIP_RETURN_CODE 77)
 
-function(wam_ellipses_test name percent)
+function(wam_figure_test name expected script)
   add_test(NAME ${name}
            COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench
-                   python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/ellipses.py ${ARGN}
-                   --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
-  set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600
-                       PASS_REGULAR_EXPRESSION "in the ellipse: ${percent}[.]")
+                   python3 -B ${script} ${ARGN} --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 900 PASS_REGULAR_EXPRESSION ${expected})
 endfunction()
 
-# 93 to 98% are promised, and 0.6.0 holds 95.4 and 92.5. journal/independent-check.md
+# journal/independent-check.md
 if(NOT WAM_SANITIZE AND NOT WAM_SANITIZE_THREADS)
-  wam_ellipses_test(checker.ellipses_in_heavy_multipath "9[3-8]" heavy-multipath.toml --seed 12964)
-  wam_ellipses_test(KnownBug.RoughSurveysOfNoisyStationsGiveEllipsesThatAreTooSmall "[78][0-9]"
-                    rough-and-noisy.toml --seed 62014 --seconds 100)
+  # 93 to 98% are promised, and 0.6.0 holds 95.4 and 92.5.
+  wam_figure_test(checker.ellipses_in_heavy_multipath "in the ellipse: 9[3-8][.]"
+                  ellipses.py heavy-multipath.toml --seed 12964)
+  wam_figure_test(KnownBug.RoughSurveysOfNoisyStationsGiveEllipsesThatAreTooSmall
+                  "in the ellipse: [78][0-9][.]"
+                  ellipses.py rough-and-noisy.toml --seed 62014 --seconds 100)
+  # 0.6.0 has 10 here.
+  wam_figure_test(KnownBug.AColdStartInDenseRadioCanGiveWrongReports
+                  ": ([1-9]|[1-3][0-9]) wrong reports" wrong_reports.py dense-radio --seed 105 --seconds 8)
+  wam_figure_test(KnownBug.NeighboursThatStampAtRandomCanSpoilReports ": [1-9][0-9]? wrong reports"
+                  wrong_reports.py neighbours-scatter.toml --seed 71102 --seeds 20)
 endif()
