@@ -17,6 +17,16 @@ bool has_left(const Track& track, const Report& report) {
   return level_offset_m(place, reported).norm() > kOneTargetM;
 }
 
+// So rough a course is just a line through two places. Where replies go ungrouped, those may be of
+// two aircraft, and the track has yet to settle on one (journal/odd-misses.md).
+bool may_be_between_two(const Track& track, const Report& report) {
+  constexpr double kRoughMPerS = 24;
+  constexpr double kCompanyPerS = Clutter::kThickPerS / 8;
+  const Kinematics::Square& covariance = track.motion().overall().covariance;
+  return covariance(3, 3) + covariance(4, 4) > maths::square(kRoughMPerS) &&
+         track.clutter_per_s() > kCompanyPerS && !is_emergency(report.squawk.value_or(0));
+}
+
 }  // namespace
 
 bool ModeAcTracker::Step::look_alike(const CodeFilter& a, const CodeFilter& b) {
@@ -91,7 +101,8 @@ void ModeAcTracker::Step::report(std::uint32_t row) {
   } else if (correlation.mode_s && correlation.sure && !track.dropped()) {
     offer_to_gaps(*table_.find(*correlation.mode_s), std::move(draft->report),
                   track.clutter_per_s());
-  } else if (identity != Identity::kOwn || has_left(track, draft->report)) {
+  } else if (identity != Identity::kOwn || has_left(track, draft->report) ||
+             may_be_between_two(track, draft->report)) {
     ++refusals_[Refusal::kAmbiguous];
   } else if (in_doubt && !is_emergency(draft->report.squawk.value_or(0))) {
     draft->report.target = track.target();
