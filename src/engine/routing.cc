@@ -18,6 +18,9 @@ constexpr std::size_t kMostSampledInFull = 100;
 // under a thin sky. With so many receptions in a batch it is halved, and again at twice as many.
 constexpr int kQuietSampleBits = 2;
 constexpr std::size_t kFewestOfABusyBatch = 8;
+// Under a thin sky only Mode A/C may test the sites, and it takes both codes of a radar's pass. So
+// a batch gives all of it, if one such from every station would come to no more than this.
+constexpr std::size_t kMostOfQuietBatches = 32 * kMostSampledInFull;
 
 // The processor cannot follow 96 lists that grow at once, and would wait for each new cache line.
 constexpr std::size_t kFetchedAhead = 4;
@@ -43,7 +46,7 @@ bool is_sampled(const Reception& reception, int bits) {
 }
 
 // Inline, because a small struct that is returned through memory stalls the processor.
-[[gnu::always_inline]] inline Route find_route(const Reception& reception, int sample_bits,
+[[gnu::always_inline]] inline Route find_route(const Reception& reception, Sample sample,
                                                const BeaconSieve* beacons = nullptr) {
   const Frame& frame = reception.frame;
   if (reception.from_beacon) {
@@ -52,8 +55,8 @@ bool is_sampled(const Reception& reception, int bits) {
   if (frame.is_mode_ac()) {
     // Thick garbling fills every place of a reply, so the rate of that code measures it.
     const Code code = mode_ac_code(frame);
-    return {lane_of_code(code), sample_bits == 0 || code == kCodeCount - 1 ||
-                                    is_sampled_level(code, reception.delivered, sample_bits)};
+    return {lane_of_code(code), sample.has_all_mode_ac || code == kCodeCount - 1 ||
+                                    is_sampled_level(code, reception.delivered, sample.bits)};
   }
   const std::optional<Sender> sender = mode_s_sender(frame);
   if (beacons != nullptr && (!sender || beacons->may_hold(sender->address)) &&
@@ -61,7 +64,7 @@ bool is_sampled(const Reception& reception, int bits) {
     return {std::nullopt, true};
   }
   if (sender) {
-    return {lane_of_address(sender->address), is_sampled(reception, sample_bits)};
+    return {lane_of_address(sender->address), is_sampled(reception, sample.bits)};
   }
   // Some lane has to count it as a bad frame.
   return {lane_of_key(frame_bits(frame, 9, 24)), frame == kLostLock};
@@ -100,12 +103,11 @@ int sample_bits(const Network& network) {
 }
 
 Route route_of(const Reception& reception, const BeaconSieve* beacons) {
-  return find_route(reception, beacons != nullptr ? beacons->sample_bits() : kUsualSampleBits,
-                    beacons);
+  return find_route(reception, beacons != nullptr ? beacons->sample() : Sample{}, beacons);
 }
 
-Route route_of(const Reception& reception, const BeaconSieve& beacons, int sample_bits) {
-  return find_route(reception, sample_bits, &beacons);
+Route route_of(const Reception& reception, const BeaconSieve& beacons, Sample sample) {
+  return find_route(reception, sample, &beacons);
 }
 
 BeaconSieve::BeaconSieve(const Network& network)
@@ -117,15 +119,18 @@ BeaconSieve::BeaconSieve(const Network& network)
   }
 }
 
-int BeaconSieve::sample_bits(StationId station, std::size_t count) const {
+Sample BeaconSieve::sample(StationId station, std::size_t count) const {
   const int bits = kQuietSampleBits + static_cast<int>(std::bit_width(count / kFewestOfABusyBatch));
-  if (bits >= sample_bits_) {
-    return sample_bits_;
+  const bool is_small = count * stations_.size() <= kMostOfQuietBatches;
+  if (sample_bits_ == 0 || (bits >= sample_bits_ && !is_small)) {
+    return sample();
   }
   const auto own = std::ranges::lower_bound(stations_, station, {}, &Station::id);
-  return own != stations_.end() && own->id == station && own->clock != ClockSource::kBeacon
-             ? bits
-             : sample_bits_;
+  if (own == stations_.end() || own->id != station) {
+    return sample();
+  }
+  return {own->clock == ClockSource::kBeacon ? sample_bits_ : std::min(bits, sample_bits_),
+          is_small};
 }
 
 bool BeaconSieve::may_hold(Address address) const {
@@ -145,9 +150,9 @@ void mark_beacons(const Network& network, std::span<Reception> receptions) {
 }
 
 [[gnu::flatten]] void mark_and_deal(std::span<const Reception> receptions,
-                                    const BeaconSieve& beacons, int sample_bits, TickInput& input) {
+                                    const BeaconSieve& beacons, Sample sample, TickInput& input) {
   for (const Reception& reception : receptions) {
-    const Route route = find_route(reception, sample_bits, &beacons);
+    const Route route = find_route(reception, sample, &beacons);
     if (route.common) {
       input.common.receptions.emplace_back(reception).from_beacon = !route.lane;
     }
@@ -168,10 +173,10 @@ void deal(const Traffic& traffic, const LaneSet& lanes, TickInput& input,
     }
     Batch& common = input.common.batches.emplace_back(batch);
     common.count = 0;
-    const int sample_bits =
-        sampling != nullptr ? sampling->sample_bits(batch.station, batch.count) : kUsualSampleBits;
+    const Sample sample =
+        sampling != nullptr ? sampling->sample(batch.station, batch.count) : Sample{};
     for (const Reception& reception : own) {
-      const Route route = find_route(reception, sample_bits);
+      const Route route = find_route(reception, sample);
       if (route.common) {
         input.common.receptions.emplace_back(reception);
         ++common.count;

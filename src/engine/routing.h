@@ -52,16 +52,24 @@ constexpr int kUsualSampleBits = 4;
 // level in four of a network that is sampled in full.
 [[nodiscard]] bool is_sampled_level(Code code, WallTime delivered, int sample_bits);
 
+// What the calibrator gets of one batch.
+struct Sample {
+  int bits = kUsualSampleBits;
+  bool has_all_mode_ac = false;
+
+  bool operator==(const Sample&) const = default;
+};
+
 // Tells beacons' frames from the rest. `network` must outlive this.
 class BeaconSieve {
  public:
   explicit BeaconSieve(const Network& network);
   [[nodiscard]] bool may_hold(Address address) const;
   [[nodiscard]] bool holds(const Frame& frame) const;
-  [[nodiscard]] int sample_bits() const { return sample_bits_; }
-  // Fewer again for a batch of `count` receptions, if aircraft may have to time its station and it
-  // hears little. Its sample then holds all that any other does.
-  [[nodiscard]] int sample_bits(StationId station, std::size_t count) const;
+  [[nodiscard]] Sample sample() const { return {sample_bits_, sample_bits_ == 0}; }
+  // A station that hears little gives more: of Mode S if aircraft may have to time it, and all of
+  // Mode A/C. The sample of a batch of `count` receptions holds all that a larger one's does.
+  [[nodiscard]] Sample sample(StationId station, std::size_t count) const;
 
  private:
   static constexpr int kBits = 14;
@@ -74,8 +82,7 @@ class BeaconSieve {
 
 // With `beacons`, as if the reception had been marked, for the price of one parity check.
 [[nodiscard]] Route route_of(const Reception& reception, const BeaconSieve* beacons = nullptr);
-[[nodiscard]] Route route_of(const Reception& reception, const BeaconSieve& beacons,
-                             int sample_bits);
+[[nodiscard]] Route route_of(const Reception& reception, const BeaconSieve& beacons, Sample sample);
 
 // Sets `from_beacon` on each reception.
 void mark_beacons(const Network& network, std::span<Reception> receptions);
@@ -84,7 +91,7 @@ void mark_beacons(const Network& network, std::span<Reception> receptions);
 void deal(const Traffic& traffic, const LaneSet& lanes, TickInput& input,
           const BeaconSieve* sampling = nullptr);
 // The same for all lanes, of receptions that are not yet marked. Their batch is the caller's.
-void mark_and_deal(std::span<const Reception> receptions, const BeaconSieve& beacons,
-                   int sample_bits, TickInput& input);
+void mark_and_deal(std::span<const Reception> receptions, const BeaconSieve& beacons, Sample sample,
+                   TickInput& input);
 
 }  // namespace wam::engine

@@ -99,12 +99,30 @@ TEST(Routing, AStationThatAircraftTimeHasALargerSampleWhileItHearsLittle) {
   }
   const BeaconSieve sampling(network);
 
-  EXPECT_EQ(sampling.sample_bits(1, 3), kUsualSampleBits);
-  EXPECT_EQ(sampling.sample_bits(2, 3), 2);
-  EXPECT_EQ(sampling.sample_bits(2, 10), 3);
-  EXPECT_EQ(sampling.sample_bits(2, 100), kUsualSampleBits);
+  EXPECT_EQ(sampling.sample(1, 3).bits, kUsualSampleBits);
+  EXPECT_EQ(sampling.sample(2, 3).bits, 2);
+  EXPECT_EQ(sampling.sample(2, 10).bits, 3);
+  EXPECT_EQ(sampling.sample(2, 100).bits, kUsualSampleBits);
   network.stations.resize(20);
-  EXPECT_EQ(BeaconSieve(network).sample_bits(2, 3), 0);
+  EXPECT_EQ(BeaconSieve(network).sample(2, 3).bits, 0);
+}
+
+TEST(Routing, AStationThatHearsLittleGivesAllOfModeAcAndTheLargerTheNetworkTheLess) {
+  const auto common_of = [](std::size_t stations, std::uint32_t count) {
+    const Network network{.stations = std::vector<Station>(stations, {.id = 1})};
+    const BeaconSieve sampling(network);
+    const Traffic traffic{.batches = {{.station = 1, .count = count}},
+                          .receptions = {count, {.station = 1, .frame = mode_ac_frame(07000)}}};
+    TickInput input;
+    deal(traffic, {}, input, &sampling);
+    return input.common.receptions.size();
+  };
+
+  EXPECT_EQ(common_of(100, 500), 500U);
+  EXPECT_EQ(common_of(101, 30), 30U);
+  EXPECT_EQ(common_of(101, 40), 0U);
+  EXPECT_EQ(common_of(1000, 3), 3U);
+  EXPECT_EQ(common_of(1000, 30), 0U);
 }
 
 }  // namespace

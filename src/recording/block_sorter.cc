@@ -111,10 +111,12 @@ void BlockSorter::number_frames(std::span<Entry> piece) {
                         2 * count + (batch.backlog ? 1 : 0)});
     before = batch;
     times_.varint(runs);
-    const int bits = beacons != nullptr ? beacons->sample_bits(batch.station, count) : 0;
+    const auto sample =
+        beacons != nullptr ? beacons->sample(batch.station, count) : engine::Sample{};
     for (const PieceId id : pieces.first(own)) {
-      if (beacons != nullptr && bits < beacons->sample_bits() && !batch.backlog) {
-        pieces_[id].quiet_bits = static_cast<std::uint8_t>(bits);
+      if (beacons != nullptr && sample != beacons->sample() && !batch.backlog) {
+        pieces_[id].quiet_bits = static_cast<std::uint8_t>(sample.bits);
+        pieces_[id].has_all_mode_ac = sample.has_all_mode_ac;
       }
       for (const Run run : std::span(runs_).subspan(pieces_[id].first_run, pieces_[id].runs)) {
         times_.put(minus(run.arrival_ns, last.arrival_ns) >> kGrainBits);
@@ -155,7 +157,7 @@ void BlockSorter::place_frames(const engine::BeaconSieve* beacons) {
 void BlockSorter::sample_quiet_pieces(const engine::BeaconSieve& beacons) {
   Reception model;
   for (const Piece& piece : pieces_) {
-    const bool is_quiet = piece.quiet_bits < beacons.sample_bits();
+    const bool is_quiet = piece.quiet_bits <= beacons.sample().bits;
     for (const Entry& entry :
          std::span(entries_).subspan(piece.first, is_quiet ? piece.count : 0)) {
       Place& place = places_[entry.frame];
@@ -163,13 +165,17 @@ void BlockSorter::sample_quiet_pieces(const engine::BeaconSieve& beacons) {
       met.frame.copy_to(model);
       model.delivered = time_in(static_cast<std::uint32_t>(met.kind >> 1));
       if (place.also_common || place.from_beacon ||
-          !engine::route_of(model, beacons, piece.quiet_bits).common) {
+          !engine::route_of(model, beacons, {piece.quiet_bits, piece.has_all_mode_ac}).common) {
         continue;
       }
-      if (place.quiet_bits == 0) {
+      if (!place.is_ever_quiet()) {
         place.common_frame = section_frames_[kCommon].count++;
       }
-      place.quiet_bits = std::max(place.quiet_bits, piece.quiet_bits);
+      if (piece.has_all_mode_ac && model.frame.is_mode_ac()) {
+        place.is_quiet_mode_ac = true;
+      } else {
+        place.quiet_bits = std::max(place.quiet_bits, piece.quiet_bits);
+      }
       ++section_entries_[kCommon].count;
     }
   }
@@ -194,7 +200,7 @@ void BlockSorter::sort_into_sections(std::span<const PieceId> pieces) {
     Spelling frame = met++->frame;
     frame.head |= place.from_beacon ? Spelling::kFromBeacon : 0;
     sorted_frames_[section_frames_[place.section].first + place.frame] = frame;
-    if (place.also_common || place.quiet_bits > 0) {
+    if (place.also_common || place.is_ever_quiet()) {
       sorted_frames_[section_frames_[kCommon].first + place.common_frame] = frame;
     }
   }
@@ -208,7 +214,7 @@ void BlockSorter::sort_into_sections(std::span<const PieceId> pieces) {
       const Place& place = places_[entry.frame];
       engine::prefetch_line(next[place.section] + kEntriesAhead);
       *next[place.section]++ = {runs_before + entry.run, place.frame, entry.measured};
-      if (place.also_common || place.quiet_bits >= piece.quiet_bits) {
+      if (place.is_also_common_in(piece)) {
         *next[kCommon]++ = {runs_before + entry.run, place.common_frame, entry.measured};
       }
     }

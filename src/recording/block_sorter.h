@@ -67,6 +67,7 @@ class BlockSorter {
     std::uint32_t first_run = 0;
     std::uint32_t runs = 0;
     std::uint8_t quiet_bits = 0xFF;  // Of its sample, if that is larger than the network's.
+    bool has_all_mode_ac = false;    // Likewise.
   };
   // What decides a block's header, and the next one's.
   struct Survey {
@@ -82,7 +83,14 @@ class BlockSorter {
     std::uint8_t section = 0;
     bool also_common = false;
     bool from_beacon = false;
-    std::uint8_t quiet_bits = 0;  // The most of any such piece that has it in its sample.
+    std::uint8_t quiet_bits = 0;    // The most of any such piece that has it in its sample.
+    bool is_quiet_mode_ac = false;  // It is of Mode A/C, and a piece that has all of that has it.
+
+    [[nodiscard]] bool is_also_common_in(const Piece& piece) const {
+      return also_common || quiet_bits >= piece.quiet_bits ||
+             (is_quiet_mode_ac && piece.has_all_mode_ac);
+    }
+    [[nodiscard]] bool is_ever_quiet() const { return quiet_bits > 0 || is_quiet_mode_ac; }
   };
   struct Extent {
     std::uint32_t first = 0;

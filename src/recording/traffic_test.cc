@@ -142,6 +142,35 @@ TEST(SortedBlock, APartGivesItsLanesWhatTheWholeDoes) {
   }
 }
 
+TEST(SortedBlock, StationsThatHearLittleHaveTheirLargerSamples) {
+  Network network;
+  engine::Traffic traffic;
+  for (StationId id = 1; id <= 450; ++id) {
+    network.stations.push_back(
+        {.id = id, .clock = id % 3 == 0 ? ClockSource::kBeacon : ClockSource::kFree});
+    const std::uint32_t count = 1 + id % 23;
+    traffic.batches.push_back({.station = id, .count = count});
+    for (std::uint32_t i = id / 10; i < id / 10 + count; ++i) {
+      const auto level_ft = static_cast<std::int32_t>(100 * i);
+      traffic.receptions.push_back(
+          {.station = id,
+           .frame = i % 2 == 0 ? mode_ac_frame(gillham_code(level_ft).value())
+                               : engine::test_flights::altitude_reply(0x400000 + i, level_ft)});
+    }
+  }
+  const engine::BeaconSieve sampling(network);
+  engine::TickInput expected;
+  engine::TickInput dealt;
+  BlockSorter sorter;
+
+  engine::deal(traffic, {}, expected, &sampling);
+  EXPECT_TRUE(BlockDealer(sample::sorted(traffic, sorter, network)).deal({}, dealt));
+
+  EXPECT_GT(expected.common.receptions.size(), traffic.receptions.size() / 20);
+  EXPECT_TRUE(dealt.common.batches == expected.common.batches);
+  EXPECT_TRUE(dealt.common.receptions == expected.common.receptions);
+}
+
 TEST(SortedBlock, ThousandsOfBatchesOrFramesComeBack) {
   BlockSorter sorter;
   for (const engine::Traffic& traffic : {routed_traffic(2, 5000), routed_traffic(130'000, 2)}) {
