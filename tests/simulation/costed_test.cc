@@ -163,8 +163,8 @@ TEST(KnownBug, ANationThatLosesHalfItsCoresCanKeepATickWaitingTooLong) {
 // The ticks that were cut before it showed must be computed. journal/bugs/deep-overload.md
 class ANationLeftAThirdOfItsCores {
  public:
-  explicit ANationLeftAThirdOfItsCores(int seed) : nation(seed, 3, 0.8) {
-    nation.run_until(12s);
+  explicit ANationLeftAThirdOfItsCores(int seed, Duration later = {}) : nation(seed, 3, 0.8) {
+    nation.run_until(12s + later);
     nation.cores.confined_to = 0.35;
     nation.run_until(20s);
   }
@@ -172,19 +172,22 @@ class ANationLeftAThirdOfItsCores {
   Nation nation;
 };
 
-// The tiny world has a few reports a second, so at times the ticks that wait hold none to rule on.
-TEST(CostedNationOfThree, GivesNoLateReportAsItLosesMostOfItsCores) {
-  const int seeds = kSeeksRareSeeds ? 12 : 1;
-  const int rulings = seeds * 3 / 4;
-  int with_a_ruling = 0;
-  for (int seed = 1; seed <= seeds || (with_a_ruling < rulings && seed <= 2 * seeds); ++seed) {
-    ANationLeftAThirdOfItsCores left(seed);
+class AStarvedNation : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, AStarvedNation, testing::Range(1, kSeeksRareSeeds ? 13 : 2));
+
+// The tiny world's few reports may miss the ticks that wait, which leaves nothing to rule on. The
+// cores then go a little later in the second, and each try is held to the same limits.
+TEST_P(AStarvedNation, GivesNoLateReportAsItLosesMostOfItsCores) {
+  bool has_ruled = false;
+  for (Duration later{}; later < 1s && !has_ruled; later += 100ms) {
+    SCOPED_TRACE(to_ms(later));
+    ANationLeftAThirdOfItsCores left(GetParam(), later);
     World& world = left.nation.world;
-    EXPECT_GT(to_ms(left.nation.between(11s, 20s).longest_wait), 1500) << seed;
-    EXPECT_LE(to_ms(service_between(world, kStart + 11s, kStart + 20s).oldest), 1500) << seed;
-    with_a_ruling += world.process(1)->node().status().counters["overdue_ticks"] > 0 ? 1 : 0;
+    EXPECT_GT(to_ms(left.nation.between(11s, 20s).longest_wait), 1500);
+    EXPECT_LE(to_ms(service_between(world, kStart + 11s, kStart + 20s).oldest), 1500);
+    has_ruled = world.process(1)->node().status().counters["overdue_ticks"] > 0;
   }
-  EXPECT_GE(with_a_ruling, rulings);
+  EXPECT_TRUE(has_ruled);
 }
 
 TEST(KnownBug, ANationThatSuddenlyLosesMostOfItsCoresIsSilentForSeconds) {
