@@ -1,7 +1,8 @@
 # Are the tests that changed in 0.7.0 as strict as before?
 
 A change that makes a test fail can be "mended" in the test. So each test that was changed or replaced since 0.6.0 was read again, apart from the work that changed it.
-The verdicts are model-labelled. They come from the diffs, and nothing was run. No test file was deleted, and no scenario, scorer or checker changed.
+The verdicts are model-labelled. They come from the diffs, and nothing was run unless a row says so. No scenario or scorer changed.
+[The last reading](#file-by-file-at-the-release) gives the state at the release, and overrules the earlier ones.
 
 ## Eased
 
@@ -109,3 +110,41 @@ Read by an independent tester (a model), who made none of them. Nothing was run.
 | `CostedNationOfThree.GivesNoLateReportAsItLosesMost…`, 4e5871a4 | **As strict on late reports.** Seeds 1 to 12 keep their world and both limits, any further seed must meet them too, and 9 rulings are still needed. Those may now come from 24 seeds, so the share with a ruling may fall from 75% to 38% unseen. That share only shows that the case arose. The test with the limit of 1,100 ms is unchanged. |
 | `ModeCSampler.*`, 308fbc88 | **As strict, for a changed design.** Three cases still forbid a doubtful altitude, and now fail on empty output. Both sides of four Mode S aircraft are checked. The case that withheld a station of unknown offset went with its rule, and draws in `TheFitCorrectsOneStationsModeAcStamps` allow no wrong report in its place. The same commit adds 18500070 to the draws that are known to be silent. |
 | `Cleared.*`, dc3c86fa and a161f3f5 | **Eased, with the design.** 27 fixes may go unweighed, for 5, and that count is still exact. The case that a timed height of 70 m after one of 40 is weighed was deleted with its rule. After a doubt, a height of 50 m must be weighed, where one of 100 had to be, so the code's 60 m is held only between 50 and 160. A coarse, less tested fix is now spared, and must have an infinite risk of height. Neither commit adds a test that the height filter then ignores it. The cases of a rival, a sharper height and its renewal are new. |
+
+## File by file, at the release
+
+These are all the fault tests, scorers, scenarios and fixtures that lost or changed a line since 0.6.0. Each whole diff was read by an independent tester (a model), who changed none of the product.
+Earlier testers made the changes to the checker. **No limit, timing, workload or seed of `tests/faults` changed,** and it only gained lines.
+
+| file | change | verdict |
+|---|---|---|
+| `bench/odd_networks.py` | New kinds of draw, `--disturbed` and `--against-fewer`. `--most-wrong` counts all draws together. | As strict, or stricter. Only the new draws have added receivers, which make no report due. |
+| `tests/bench/CMakeLists.txt` | Each draw is a test. Excused draws have floors, or are known bugs of silence. | Stricter, and every seed of 0.6.0 is still run. The first reading was wrong about `wam_silent_draws`: its pattern wants no miss, so their other promises are checked. 9202511 lost its check of the ellipses, but has next to no reports. **15330137 is still eased,** as a known bug with 0.6.0's figures. The known bug of 2000000152 may show in any of six disturbed runs. |
+| `tests/bench/gnss.cmake` | The same. | Stricter. Five draws that had no floor have one, and 900016221 is a known bug of silence. |
+| `tests/receivers/test_joined.py` | Every Mode A/C target of the survivor must come, and those must be over 90% of all. | As strict, or stricter. |
+| `tests/receivers/test_snapshots.py` | It names the agent's command. | As strict. |
+| `tests/simulation/overload_test.cc` | Two known bugs became passing tests. | Stricter. **Restored:** the fivefold overload's limit of 2.5 s is on the true silence, and all 40 seeds pass. |
+| `tests/simulation/service.cc`, `service.h` | A tick that a ruling emptied ends no silence. | Stricter. Only the known bug of a nation with a third of its cores keeps the old measure. Its true silence lasts to the end of the stretch, so nothing can cap it. |
+| `tests/simulation/moving_test.cc` | A lag of 32 ticks, beside that of 4. | Stricter. The old case is again as it was in 0.6.0. |
+| `tests/simulation/narrow_links_test.cc` | Seeds 51 and 194 pass. Two known bugs seek their seeds. | Stricter. The return of the stations keeps its seeds and both limits. |
+| `tests/simulation/simulation_test.cc` | The known needless leap is sought with 0 to 12 idle stations. | As other known bugs are. It is not mended. |
+| `tests/simulation/put_back_test.cc` | The lost history's promise is a function, which a known bug shares. | As strict: the same seeds, limit and checks. This reader made the change. |
+| `tests/simulation/audit.cc` | The reference run takes the new sample, and each cut's late tiles. | As strict. It still has only the cuts and the blocks. |
+| `tests/simulation/process.cc`, `outsiders.cc`, `life.h` | Costed cores, a crowd of stations, work that is done aside, and traces. | As strict. Each is off in the old worlds, but for the work aside, which is the product's. That draws a delay, so seeds take other courses. |
+| `tests/checker/injector.py` | A refilled disk is compared with the less of what it held and what another holds, for up to 10 s. A lost machine's folder is deleted. | **Narrower,** but only by what the others delete as expired. Its size is still taken at the all-clear. |
+| `tests/checker/status_checks.py` | A restart ends the proof of a half-empty disk. | **Narrower,** since that proof was false. A test shows both cases. |
+| `tests/checker/consume.py` | The resuming consumer runs until it has caught up. | Its feed must still be exact. **Its time to catch up has no limit,** which was never promised. |
+| `tests/checker/check.py`, `feed_checks.py` | `beacon_heard` is called from elsewhere. | As strict on one machine. It is left out on separate ones, as the README says. |
+| `tests/checker/stream_checks.py` | An archive may lack nothing that has expired. | Stricter. |
+| `tests/checker/digest.py`, `audit.py`, `load.py` | Digests are made in parallel, and in parts. | As strict. A part that is missing, or whose source failed, breaks the promise. |
+| `tests/checker/drills.py`, `local_run.py`, `testbed.py` | Three more drills, and options for retention, an archive and long ticks. | Stricter. The old drills and the defaults stand. |
+| `tests/checker/centres_run.py`, `truth.py`, `watch.py`, `README.md` | Disabled stations get no agent, the truth can be shifted, and one more counter is kept. | No check changed. |
+
+Other tests changed in the last hours:
+
+| test | verdict |
+|---|---|
+| `CloseAircraft.AnEmergencyIsShownThoughAWingman…`, 90f5b99a | **Restored,** with its 14 skies and their limits. The count over 280 skies stays as another test, with limits of 12 and 8, for 22 and 11. |
+| `Ramp.*`, d60f89ef and c03c3433 | A changed design. Each time is as exact as before. Two cases went with the pace that depended on room. |
+| `Joining.LoneTargetsKeepTheirIds…`, 59e29c63 | As strict. Its run is now a function, which two known bugs share. This reader made the change. |
+| `ACrew.*`, `Garbling.*`, `BothModes.*` | New cases. |
