@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import compare_waits
 import harness
-import odd_networks
+import odd_verdicts
 from compare_inputs import Case
 
 Result = dict[str, Any]
@@ -108,7 +108,7 @@ def counts_of(judge: Path, folder: Path, reports: Path) -> dict[str, float]:
             overall[f"false_{how}"] for how in ("far_off", "no_aircraft", "second_target")
         ),
         "broken_promises": len(set(usual["broken"]) - {"no_silence"}),
-        "misses": int(odd_networks.misses(usual | {"from_start": whole})),
+        "misses": int(odd_verdicts.misses(usual | {"from_start": whole})),
     }
     if (folder / "events.json").exists():
         for name, waits in compare_waits.waits_in(folder, reports).items():

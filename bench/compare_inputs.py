@@ -11,7 +11,8 @@ from typing import NamedTuple
 import compare_waits
 import harness
 import odd_builds
-import odd_networks
+import odd_draws
+import odd_files
 
 SCENARIOS = Path(__file__).with_name("scenarios")
 # Their seconds. The dearest come first, so that they start first.
@@ -37,23 +38,23 @@ SEEDS_APART = 10_000
 class Case(NamedTuple):
     name: str
     seed: int
-    draw: odd_networks.Draw | None = None
+    draw: odd_draws.Draw | None = None
 
 
 def draw_case(seed: int, index: int) -> Case:
     """One in five is an attack on GNSS under a thin sky."""
-    number = odd_networks.FIRST_SEED_WITH_EVERY_KIND + 70_000_000 + seed * SEEDS_APART + index
+    number = odd_draws.FIRST_SEED_WITH_EVERY_KIND + 70_000_000 + seed * SEEDS_APART + index
     if index % 5 == 4:
-        draw = odd_networks.attacked_draw_of(number, "step" if index % 15 == 4 else "drag")
+        draw = odd_draws.attacked_draw_of(number, "step" if index % 15 == 4 else "drag")
     else:
-        draw = odd_networks.draw_of_any_kind(number)
+        draw = odd_draws.draw_of_any_kind(number)
     return Case("odd", number, draw._replace(seconds=min(draw.seconds, LONGEST_DRAW_S)))
 
 
 def real_case(seed: int, index: int) -> Case:
-    number = odd_networks.FIRST_SEED_WITH_REAL_BUILDS + 70_000_000 + seed * SEEDS_APART + index
-    draw = odd_networks.draw_of_any_kind(number)
-    draw = odd_networks.really_built(draw, odd_builds.kinds_of(number))
+    number = odd_draws.FIRST_SEED_WITH_REAL_BUILDS + 70_000_000 + seed * SEEDS_APART + index
+    draw = odd_draws.draw_of_any_kind(number)
+    draw = odd_draws.really_built(draw, odd_builds.kinds_of(number))
     return Case("real", number, draw._replace(seconds=min(draw.seconds, LONGEST_DRAW_S)))
 
 
@@ -106,9 +107,9 @@ def prepare(options: argparse.Namespace, case: Case) -> Path:
     unfinished = Path(tempfile.mkdtemp(dir=options.kept))
     if case.draw:
         usual = argparse.Namespace(
-            judge=options.judge, mode_ac_share=odd_networks.USUAL_MODE_AC_SHARE
+            judge=options.judge, mode_ac_share=odd_draws.USUAL_MODE_AC_SHARE
         )
-        odd_networks.write_draw(usual, case.draw, unfinished)
+        odd_files.write_draw(usual, case.draw, unfinished)
         harness.run(options.old, "cut", unfinished)
     else:
         harness.progress(f"simulating {case.name}")
