@@ -34,6 +34,11 @@ The target is 99% in the worst 5 s, no report over 750 ms old, and every recepti
 | | 3, run L | 99.69 | **99.1** | 199, 447, 826 | **100** | 2.3, 1.3 |
 | | 3, run M | 99.07 | 90.4 | 196, 649, 1,174 | 99.99 | not read |
 | | 6 | 91.90 | 64.8 | 255, 747, 1,043 | 99.4 | 2.2, 1.2 |
+| 1e0d5d41, 55001: beacons after spoofing | 3, run N | 99.78 | **99.2** | 231, 569, 1,034 | **100** | 2.1, 1.2 |
+| | 3, run O, with the far centre lost | 99.73 | **99.1** | 212, 584, 1,160 | **100** | 2.1, 1.2 |
+| c03c3433, 63001, on slow and busy hosts: an even ramp | 3, run P | 99.38 | 98.2 | 363, 777, 1,159 | 92 | 2.5, 1.2 |
+| | 3, run Q | 98.90 | 95.5 | 408, 842, 1,562 | 84 | 2.3, 1.2 |
+| | 6, run R | 99.70 | 98.7 | 276, 633, 1,105 | **100** | 2.2, 1.2 |
 
 **The collapse has ended, and the target is not met.** Run B broke a promise, with 1,017 late reports: [a third copy was seconds behind](bugs/third-copy-seconds-behind.md) as the voter was lost.
 
@@ -42,6 +47,10 @@ In run E the host took 1.4 cores from a survivor for the 6 s after the loss. Run
 In runs K to M the survivors put nothing off after the ramp. **What K and M lost, and most likely the run on six, is the engine's doing:** on that map [the fits go astray](bugs/fits-go-astray-after-spoofing.md) some 12 s after the spoofing ends.
 Run L had one Mode A/C report over 150 m off. Of its 279 reports over 750 ms old, 277 came in the ramp and two just before the loss. Run M's all came in its last 3 s, where a sender may have stalled: hosts took up to 3.6 of a sender's 6 cores in these runs.
 On six, hosts also took up to 1.8 cores from a surviving voter. A first try on six is void: two nodes of run M still held their ports, so the far centre never served. Two small changes followed 29fee279, and have not been run here.
+
+Runs N and O show that map mended. Their ticks waited 570 to 650 ms in the ramp, and up to 410 later, as a host took a core or at the loss.
+In run R the ramp's oldest report was 777 ms. Hosts took 2.1 and 2.4 of the 4 cores from a near node in P and Q, so both centres were overloaded before the loss. In P one survivor computed in 0.89 core what took the other 1.59.
+**Run Q broke a promise:** six reports were up to 1,562 ms old, at the loss. The far centre's ticks then took 700 ms, and the feed changes centre 250 ms after the first falls behind. A centre's limit on age does not allow for that wait. This is a reading of the nodes' traces; the feed's was not kept.
 
 Export and replay were checked three times, and replay gave what was published. After run M export gave 376,947,395 receptions, of which the senders' last counts had 376,945,331 acknowledged. After the run of 29116c7c on six machines, export gave the 385,122,943 receptions that were sent. After run H it gave 350.7 million, where the senders' last counts had 333.4 million acknowledged; only the counts were compared.
 
@@ -55,6 +64,10 @@ Export and replay were checked three times, and replay gave what was published. 
 | G | 3.3, 3.7 | 0.10, 0.21 |
 | I, J | 3.4, 4.4 | 0.10, 0.22; 0.08, 0.13 |
 | K, L | 3.9, 5.0 | 0.01, 0.09; 0.15, 0.04 |
+| N | 5.2, 4.8 | 0.33, 0.05 |
+| O | 5.0, 4.4 | 0.18, 0.10 |
+| P | 5.2, 4.3 | 0.26, 0.01 |
+| Q | 5.6, 4.9 | 0.25, 0.52 |
 
 Senders were not always sound. In the four runs of dba49661 hosts took 1.2 to 4.3 of the 6 cores from two of them, though each handed everything over. In the first run on six, one stalled, which cost 12 points for 9 s.
 
