@@ -71,7 +71,8 @@ std::optional<Refusal> Identities::identify(Draft& draft, TileId tile, const Con
                                             std::uint32_t& next_id, const OnRenamed& on_renamed) {
   Report& report = draft.report;
   const TileTrack track{tile, report.target.id};
-  const TrackState state = state_of(report);
+  TrackState state = state_of(report);
+  state.solved_at_m = draft.solved_at_m;
   Known* known = fed_by(track);
   if (known != nullptr &&
       ((known->last_from != track && match_log_odds(known->last, state) < kPartingLogOdds) ||
@@ -213,12 +214,30 @@ std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState
   if (doubtful) {
     return Refusal::kAmbiguous;
   }
-  Known& known = former.known != nullptr ? *former.known
-                                         : known_.find_or_add({TargetKind::kModeAc, next_id++});
+  // In a crowd, some lost target nearly always fits. After a reset the aircraft are all still
+  // there.
+  const bool revives = former.known != nullptr &&
+                       (former.known->last_from == TileTrack{} ||
+                        former.log_odds - crowding_loss(former.known->last, state,
+                                                        neighbours_of(state, *former.known)) >
+                            kJoiningLogOdds);
+  Known& known = revives ? *former.known : known_.find_or_add({TargetKind::kModeAc, next_id++});
   TrackState moved = known.last;
   moved.ground_ecef_m = state.ground_ecef_m;  // It is this tile's from now.
   place(known, moved);
   return &known;
+}
+
+int Identities::neighbours_of(const TrackState& state, const Known& own) {
+  constexpr Duration kLately = 10s;
+
+  int count = 0;
+  any_within_flight(state, [&](const Known& other) {
+    count += static_cast<int>(&other != &own && state.time - other.last.time < kLately &&
+                              distance_m(other.last, state) < kCrowdM);
+    return false;
+  });
+  return count;
 }
 
 Identities::Known* Identities::fed_by(const TileTrack& track) {

@@ -82,6 +82,7 @@ class Identities {
   [[nodiscard]] std::variant<Known*, Refusal> associate(const TrackState& state, TileId tile,
                                                         const Draft& draft, const Context& context,
                                                         std::uint32_t& next_id);
+  [[nodiscard]] int neighbours_of(const TrackState& state, const Known& own);
   [[nodiscard]] bool may_have_crossed(Known& own, const TrackState& state);
   void rename(Known& known, const Target& to);
   void detach(Known& known, TileId tile);

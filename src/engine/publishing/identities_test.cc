@@ -24,8 +24,9 @@ class Border : public testing::Test {
     std::uint32_t track = 1;
     double start_east_km = -1;
     double north_km = 0;
-    std::int32_t altitude_ft = 5000;
-    std::uint16_t squawk = 07000;
+    std::optional<std::int32_t> altitude_ft = 5000;
+    std::optional<std::uint16_t> squawk = 07000;
+    std::optional<float> solved_at_m;
   };
 
   Outcome report(const Seen& seen, Duration time) {
@@ -39,7 +40,7 @@ class Border : public testing::Test {
                   .velocity = Velocity{10'000, 0},
                   .accuracy = {.major_cm = 500}};
     identities = serial::decode<Identities>(serial::encode(identities)).value();
-    Draft draft{report};
+    Draft draft{.report = report, .solved_at_m = seen.solved_at_m};
     const auto refusal = identities.identify(draft, seen.tile, context, next_id);
     return refusal ? Outcome(*refusal) : Outcome(draft.report.target.id);
   }
@@ -127,6 +128,26 @@ TEST_F(Border, AnAircraftThatIsFoundAgainGetsItsIdBack) {
   EXPECT_EQ(report({.tile = west, .track = 2, .start_east_km = -20}, 40s), Outcome(2U));
   EXPECT_EQ(report({.tile = west, .track = 3, .start_east_km = -20, .squawk = 04321}, 40s),
             Outcome(1U));
+}
+
+TEST_F(Border, InACrowdALostIdNeedsACloserFitOrTheSameHeight) {
+  const auto gets_it_back = [&](std::uint32_t neighbours, double aside_km, float higher_m) {
+    identities = {};
+    Seen seen{
+        .tile = west, .start_east_km = -20, .altitude_ft = {}, .squawk = {}, .solved_at_m = 2000};
+    const Outcome lost = report(seen, 100ms);
+    for (std::uint32_t i = 1; i <= neighbours; ++i) {
+      report({.tile = west, .track = 10 + i, .start_east_km = -20, .north_km = -0.5 - 0.1 * i}, 4s);
+    }
+    seen.track = 2;
+    seen.north_km = aside_km;
+    seen.solved_at_m = 2000 + higher_m;
+    return report(seen, 4500ms) == lost;
+  };
+  EXPECT_TRUE(gets_it_back(0, 0.155, 900));
+  EXPECT_FALSE(gets_it_back(10, 0.155, 0));
+  EXPECT_FALSE(gets_it_back(10, 0.05, 900));
+  EXPECT_TRUE(gets_it_back(10, 0.05, 0));
 }
 
 TEST_F(Border, ATargetThatComesBackInItsWingmansPlaceTakesANewId) {

@@ -17,6 +17,7 @@ constexpr double kVelocityErrorMPerS = 10;
 constexpr double kUnknownVelocityMPerS = 150;
 constexpr double kAccelerationMPerS2 = 3;
 constexpr double kAltitudeErrorFt = 100;
+constexpr double kHeightErrorFt = 330;
 constexpr double kClimbFtPerS = 30;
 
 // A busy approach has one aircraft in about this much ground, and spreads them over these levels.
@@ -50,15 +51,18 @@ Miss miss_of(const TrackState& a, const TrackState& b) {
               square(0.5 * kAccelerationMPerS2 * seconds * seconds)};
 }
 
-double altitude_log_odds(const TrackState& a, const TrackState& b) {
-  if (!a.pressure_alt_ft || !b.pressure_alt_ft) {
-    return 0;
-  }
-  const double variance_ft2 =
-      square(kAltitudeErrorFt) + square(kClimbFtPerS * to_seconds(b.time - a.time));
+double level_log_odds(double apart_ft, double error_ft, Duration between) {
+  const double variance_ft2 = square(error_ft) + square(kClimbFtPerS * to_seconds(between));
   return std::max(maths::log(kSpanOfLevelsFt / std::sqrt(2 * std::numbers::pi * variance_ft2)) -
-                      0.5 * square(*a.pressure_alt_ft - *b.pressure_alt_ft) / variance_ft2,
+                      0.5 * square(apart_ft) / variance_ft2,
                   kOtherCodeLogOdds);
+}
+
+double altitude_log_odds(const TrackState& a, const TrackState& b) {
+  return a.pressure_alt_ft && b.pressure_alt_ft
+             ? level_log_odds(*a.pressure_alt_ft - *b.pressure_alt_ft, kAltitudeErrorFt,
+                              b.time - a.time)
+             : 0;
 }
 
 double squawk_log_odds(const TrackState& a, const TrackState& b) {
@@ -96,6 +100,18 @@ double match_log_odds(const TrackState& a, const TrackState& b) {
   const Miss miss = miss_of(a, b);
   return maths::log(kAreaOfOneM2 / (2 * std::numbers::pi * miss.variance_m2)) -
          0.5 * miss.squared_m2 / miss.variance_m2 + altitude_log_odds(a, b) + squawk_log_odds(a, b);
+}
+
+double crowding_loss(const TrackState& a, const TrackState& b, int neighbours) {
+  if (neighbours == 0) {
+    return 0;
+  }
+  double loss = maths::log(neighbours * kAreaOfOneM2 / (std::numbers::pi * square(kCrowdM)));
+  if (a.solved_at_m && b.solved_at_m && !(a.pressure_alt_ft && b.pressure_alt_ft)) {
+    loss -= level_log_odds((*a.solved_at_m - *b.solved_at_m) / kMetresPerFoot, kHeightErrorFt,
+                           b.time - a.time);
+  }
+  return std::max(loss, 0.0);
 }
 
 bool may_overlap(const TrackState& a, const TrackState& b) {

@@ -19,6 +19,7 @@ struct TrackState {
   float sigma_m = 0;
   std::optional<std::uint16_t> squawk;
   std::optional<std::int32_t> pressure_alt_ft;
+  std::optional<float> solved_at_m;  // As in Draft.
 
   [[nodiscard]] Ecef ground() const { return ground_ecef_m.cast<double>(); }
 };
@@ -39,6 +40,11 @@ struct TrackState {
 
 // The natural logarithm of the likelihood of one aircraft over that of two, in busy airspace.
 [[nodiscard]] double match_log_odds(const TrackState& a, const TrackState& b);
+
+// What a crowd takes off that, with so many other targets within kCrowdM. Where either has no
+// altitude, their tracks' heights tell a crowd's aircraft apart.
+constexpr double kCrowdM = 2000;
+[[nodiscard]] double crowding_loss(const TrackState& a, const TrackState& b, int neighbours);
 
 // Whether one aircraft could be behind both, were either much more wrong than it states.
 [[nodiscard]] bool may_overlap(const TrackState& a, const TrackState& b);
