@@ -25,9 +25,11 @@ ClusterFolders::ClusterFolders(const net::ClusterFile& file, recording::FileSyst
 void ClusterFolders::connect(const net::Credentials& credentials, const Settings& settings,
                              const recording::Notify& progress) {
   folders_.clear();
-  links_ =
-      std::make_unique<HistoryLinks>(credentials, settings.members, settings.revoked, progress);
-  for (const recording::Member& member : settings.members) {
+  // One zone of three has a whole copy, so if its nodes come first, no block is fetched twice.
+  std::vector<recording::Member> members = settings.members;
+  std::ranges::stable_sort(members, {}, &recording::Member::zone);
+  links_ = std::make_unique<HistoryLinks>(credentials, members, settings.revoked, progress);
+  for (const recording::Member& member : members) {
     folders_.emplace_back(member.name + ':', [this, node = folders_.size()](const auto& request) {
       return links_->ask(node, request);
     });

@@ -82,7 +82,10 @@ class RemoteFolder::File final : public recording::ReadableFile {
   }
 
   void fetch(std::uint64_t offset, std::size_t size) const {
-    if (!coming_.empty() && offset >= coming_.front().offset && offset < coming_.front().end) {
+    while (!coming_.empty() && offset >= coming_.front().end) {
+      coming_.pop_front();
+    }
+    if (!coming_.empty() && offset >= coming_.front().offset) {
       Coming next = std::move(coming_.front());
       coming_.pop_front();
       request_.offset = offset;

@@ -106,7 +106,7 @@ TEST_F(ThroughTheCluster, NineNodesWithOneDownGiveWhatTheirFoldersDo) {
 TEST_F(ThroughTheCluster, ReadingGoesOnThroughTheDeathOfTheNodeThatIsAheadAndOfAnother) {
   start(9);
   const auto kill = [&] {
-    nodes[7].reset();
+    nodes[0].reset();  // It is read first.
     nodes[8].reset();
   };
   EXPECT_EQ(exported_while(kill), recording::receptions_of(1, kTicks));
@@ -264,6 +264,19 @@ TEST_F(ServedAndRemote, ALongPassAsksForMoreBeforeItWaits) {
   EXPECT_TRUE(seen == contents);
   EXPECT_LE(idle_waits, 6);  // To open it, while the reads grow, and at its end.
   EXPECT_LT(bytes, contents.size() * 101 / 100);
+}
+
+TEST_F(ServedAndRemote, APassThatSkipsKeepsWhatIsOnItsWay) {
+  constexpr std::size_t kPack = 2'500'000;
+  constexpr std::size_t kPacks = 40;
+  disk.make_folder("n1/blocks");
+  disk.create("n1/blocks/000000000000-0-1")->append(Bytes(kPacks * kPack));
+  const auto file = remote.open("blocks/000000000000-0-1");
+  for (std::size_t pack = 0; pack < kPacks; pack += pack < 6 ? 1 : 3) {
+    ASSERT_EQ(file->read(pack * kPack, kPack).size(), kPack);
+  }
+  EXPECT_LE(idle_waits, 6);
+  EXPECT_LT(bytes, kPacks * kPack * 101 / 100);
 }
 
 TEST_F(ServedAndRemote, LabelsComeInFewRoundTripsAndWithoutTheirBodies) {

@@ -192,7 +192,6 @@ class History {
   std::vector<Skip> archived_skips_;
   mutable std::vector<Era> eras_;  // From the head's backwards, as far as has been needed.
   mutable bool eras_end_ = false;
-  std::size_t block_folder_ = 0;  // The one that had the last block.
 };
 
 // The cuts of a range, one at a time. Throws Error at a hole, or if one does not follow the last.

@@ -177,13 +177,16 @@ bool History::search_folders(BlockId id, TickNumber tick, const Accept& accept) 
       return true;
     }
   }
-  for (std::size_t tried = 0; tried < folders_.size(); ++tried) {
-    if (folders_[block_folder_].read_afresh(id, tick, accept)) {
-      return true;
-    }
-    block_folder_ = (block_folder_ + 1) % folders_.size();
+  // Always in the same order. The first few are then read straight through, and the rest not at
+  // all.
+  std::vector<Folder*> order;
+  std::ranges::transform(folders_, std::back_inserter(order), [](Folder& one) { return &one; });
+  {
+    const std::scoped_lock held(failing_mutex_);
+    std::ranges::stable_partition(order, [&](Folder* one) { return !failing_.contains(one); });
   }
-  return false;
+  return std::ranges::any_of(order,
+                             [&](Folder* one) { return one->read_afresh(id, tick, accept); });
 }
 
 }  // namespace wam::recording

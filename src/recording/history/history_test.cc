@@ -29,6 +29,26 @@ TEST_F(Folders, HolesInOneAreFilledFromAnother) {
   EXPECT_THAT(notes, HasSubstr("n2: holds no recording"));
 }
 
+TEST_F(Folders, ALaterOneIsReadOnlyForBlocksThatTheEarlierLack) {
+  const auto store_without = [&](const Path& folder, TickNumber first, TickNumber last) {
+    std::vector<Block> blocks;
+    for (const Cut& cut : cuts) {
+      if (cut.tick.number < first || cut.tick.number > last) {
+        blocks.push_back(sample::block({1, cut.tick.number}));
+      }
+    }
+    Recording recording(disk, folder);
+    recording.append_cuts(cuts);
+    recording.pack_blocks(cuts, blocks);
+  };
+  store_without("n1", 1, 10);
+  store_without("n2", 50, 100);
+  store_without("n3", 0, 0);
+  disk.fail_reads("n3/blocks");
+  EXPECT_EQ(exported(open()), receptions_of(1, 100));
+  EXPECT_EQ(notes, "");
+}
+
 TEST_F(Folders, BlocksThatBeginAfreshCanBeDecodedBeforeThoseFoundEarlier) {
   store("n1", std::span(cuts).first(50));
   store("n2", std::span(cuts).last(60));
