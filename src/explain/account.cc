@@ -134,7 +134,7 @@ std::string outcome(const Subject& subject, const Evidence& evidence, const Peri
     }
   }
   for (const Period& stall : evidence.stalls) {
-    if (stall.from < second.to && second.from < stall.to) {
+    if (stall.overlaps(second)) {
       events.emplace_back("the cluster was not serving");
     }
   }

@@ -20,6 +20,9 @@ struct Period {
   WallTime to;  // Not included.
 
   [[nodiscard]] bool contains(WallTime time) const { return from <= time && time < to; }
+  [[nodiscard]] bool overlaps(const Period& other) const {
+    return std::max(from, other.from) < std::min(to, other.to);
+  }
 };
 
 // Whether the engine could use a reception, and if not, why.
@@ -92,6 +95,7 @@ struct Evidence {
   engine::NetworkHealth health;  // At that moment.
   std::vector<Period> stalls;    // With no tick, or no room to save anything.
   std::vector<Overload> overloads;
+  std::vector<WallTime> overdue;  // Ticks that waited so long that reports were withheld.
   std::vector<Subject> subjects;
   std::vector<engine::Target> left_out;  // That also match, beyond the most that are explained.
   std::set<StationId> silent;  // Enabled, yet nothing that they heard at that moment was found.

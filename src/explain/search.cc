@@ -10,6 +10,7 @@
 #include "recording/history/replay.h"
 #include "recording/history/stretch.h"
 #include "recording/history/time_text.h"
+#include "recording/overdue.h"
 #include "recording/sorted_block.h"
 
 namespace wam::explain {
@@ -96,6 +97,33 @@ std::vector<Period> stalls_in(std::span<const Cut> cuts) {
   return stalls;
 }
 
+// With one more at each end.
+std::vector<Cut> cuts_around(History& history, const Period& period) {
+  const TickRange range = ticks_in(history, period);
+  return history.available_cuts(std::max(range.first - 1, history.floors().receptions),
+                                std::min(range.last + 1, history.head().tick.number));
+}
+
+// A stall may be a chain of slow ticks, which began well before the period.
+void find_troubles(History& history, Evidence& evidence) {
+  const std::vector<Cut> cuts =
+      cuts_around(history, {evidence.period.from - kLookBack, evidence.period.to + kLookBack});
+  evidence.stalls = stalls_in(cuts);
+  for (std::size_t i = 1; i < cuts.size(); ++i) {
+    if (const int share = cuts[i - 1].tick.put_off_pct; share > 0) {
+      evidence.overloads.push_back({{cuts[i - 1].tick.time, cuts[i].tick.time}, share});
+    }
+    for (const recording::Skip& skip : cuts[i].skips) {
+      const auto skipped =
+          std::ranges::lower_bound(cuts, skip.tick, {}, [](auto& cut) { return cut.tick.number; });
+      if (recording::is_overdue(skip.stage) && skipped != cuts.end() &&
+          skipped->tick.number == skip.tick) {
+        evidence.overdue.push_back(skipped->tick.time);
+      }
+    }
+  }
+}
+
 void find_times(History& history, Duration around, Evidence& evidence) {
   const WallTime at = evidence.at;
   const Period all = replayable(history, at);
@@ -106,16 +134,9 @@ void find_times(History& history, Duration around, Evidence& evidence) {
   }
   Period& period = evidence.period;
   period = {std::max(at - around, all.from), std::min(at + around, all.to)};
-  TickRange range = ticks_in(history, period);
-  range = {std::max(range.first - 1, history.floors().receptions),
-           std::min(range.last + 1, history.head().tick.number)};
-  const std::vector<Cut> cuts = history.available_cuts(range.first, range.last);
-  evidence.stalls = stalls_in(cuts);
+  const std::vector<Cut> cuts = cuts_around(history, period);
   for (std::size_t i = 1; i < cuts.size(); ++i) {
     const Period step{cuts[i - 1].tick.time, cuts[i].tick.time};
-    if (const int share = cuts[i - 1].tick.put_off_pct; share > 0) {
-      evidence.overloads.push_back({step, share});
-    }
     if (step.contains(at) && cuts[i - 1].engine_version != engine::kEngineVersion) {
       throw Error("this program has engine version {}, and only what ran then can explain it: {}",
                   engine::kEngineVersion, recording::release_of_engine(cuts[i - 1].engine_version));
@@ -255,6 +276,7 @@ void add_reports(History& history, const Query& query, Evidence& evidence) {
 Evidence search(History& history, const Query& query, WallTime at, Duration around) {
   Evidence evidence{.at = at};
   find_times(history, around, evidence);
+  find_troubles(history, evidence);
   for (const engine::Target& target : find_targets(history, query, evidence)) {
     if (evidence.subjects.size() < kMostSubjects) {
       evidence.subjects.push_back({.target = target});

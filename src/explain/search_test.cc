@@ -2,6 +2,7 @@
 
 #include "explain/verdict.h"
 #include "recording/history/test_folders.h"
+#include "recording/overdue.h"
 
 namespace wam::explain {
 namespace {
@@ -18,10 +19,12 @@ class Search : public recording::Folders {
       cut.parent = cut.tick.number > 1 ? cuts[cut.tick.number - 2].hash() : 0;
       change(cut);
     }
-    store("n1", cuts);
+    store("n1", cuts, last_published);
     recording::History history = open();
     return gather(history, parse_query("000123"), moment, 5s);
   }
+
+  engine::TickNumber last_published = 100;
 };
 
 TEST_F(Search, HistoryMayHaveBegunWithClocksAhead) {
@@ -46,6 +49,24 @@ TEST_F(Search, TicksInWhichNothingCouldBeSavedAreNoService) {
   });
   EXPECT_EQ(evidence.stalls.size(), 1U);
   EXPECT_THAT(verdict_on(evidence.subjects.at(0), evidence).reason, HasSubstr("not serving"));
+}
+
+TEST_F(Search, AChainOfSlowTicksIsOneStallFromItsStart) {
+  last_published = 20;
+  const auto time_of = [](int tick) { return at(20) + (tick - 20) * 2s; };
+  const Evidence evidence = look(time_of(40), [&](Cut& cut) {
+    const auto tick = static_cast<int>(cut.tick.number);
+    cut.tick.time = cut.tick.time + std::clamp(tick - 20, 0, 30) * (2s - engine::kTickLength);
+    cut.tick.put_off_pct = tick > 21 && tick < 25 ? 90 : 0;
+    if (tick == 52) {
+      cut.skips = {{50, recording::kFirstOverdueStage}};
+    }
+  });
+  ASSERT_EQ(evidence.stalls.size(), 1U);
+  EXPECT_EQ(evidence.stalls[0].from, time_of(20));
+  EXPECT_EQ(evidence.stalls[0].to, time_of(50));
+  EXPECT_THAT(evidence.overdue, testing::ElementsAre(time_of(50)));
+  EXPECT_THAT(verdict_on(evidence.subjects.at(0), evidence).reason, HasSubstr("in an overload"));
 }
 
 }  // namespace

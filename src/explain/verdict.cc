@@ -15,6 +15,8 @@ using engine::Refusal;
 
 // A reply crosses 600 km in this time.
 constexpr Duration kOneReply = 2ms;
+// A cluster that is short tries again, with nothing put off, for about so long.
+constexpr Duration kOverloadLasts = 3s;
 
 void count_reply(std::span<const Hearing> from, Tally& tally) {
   std::map<engine::IslandId, std::set<StationId>> by_island;
@@ -96,7 +98,8 @@ std::string reason_from(const Subject& subject, const Tally& heard, const Period
     return std::chrono::abs(withheld.due - slot.from);
   };
   const auto withheld = std::ranges::min_element(subject.withheld, {}, distance);
-  if (withheld != subject.withheld.end() && distance(*withheld) <= 2 * subject.slot) {
+  if (withheld != subject.withheld.end() && distance(*withheld) <= 2 * subject.slot &&
+      withheld->reason != Refusal::kNotHeard) {
     return refusal_text(withheld->reason, withheld->doubted);
   }
   if (!subject.other_twins.empty()) {
@@ -124,20 +127,42 @@ std::string reason_from(const Subject& subject, const Tally& heard, const Period
       placed);
 }
 
-// 0 unless what was put off can have cost the aircraft its report.
-int put_off_pct(const Subject& subject, const Evidence& evidence, const Tally& heard) {
+int most_put_off_pct(const Evidence& evidence, const Period& period) {
+  int most = 0;
+  for (const Overload& overload : evidence.overloads) {
+    most = std::max(most, overload.period.overlaps(period) ? overload.put_off_pct : 0);
+  }
+  return most;
+}
+
+// What kept the cluster itself from using the aircraft's receptions, if anything did.
+std::optional<std::string> fault_of_cluster(const Subject& subject, const Evidence& evidence,
+                                            const Tally& heard) {
   const Period slot = subject.slot_around(evidence.at);
   const bool was_held_back =
       !subject.unsaved.empty() || std::ranges::any_of(subject.hearings, [&](const Hearing& each) {
-        return each.fate == Fate::kBacklog && slot.contains(each.time);
+        return (each.fate == Fate::kBacklog || each.fate == Fate::kLate) &&
+               slot.contains(each.time);
       });
-  int most = 0;
-  for (const Overload& overload : evidence.overloads) {
-    if (overload.period.from < slot.to && slot.from < overload.period.to) {
-      most = std::max(most, overload.put_off_pct);
+  for (const Period& stall : evidence.stalls) {
+    if (stall.contains(evidence.at) || (was_held_back && stall.overlaps(slot))) {
+      // Any stop is followed by a surge, so only an overload up to the moment counts.
+      const bool overloaded =
+          most_put_off_pct(evidence, {stall.from - kOverloadLasts, evidence.at + 1ns}) > 0;
+      return fmt::format("the cluster was not serving from {} to {}{}",
+                         recording::time_text(stall.from), recording::time_text(stall.to),
+                         overloaded ? ", in an overload" : "");
     }
   }
-  return was_held_back && heard.best_reply < kFewestArrivals ? most : 0;
+  if (const int share = most_put_off_pct(evidence, slot); share > 0 && was_held_back) {
+    return fmt::format("the cluster was overloaded, and put off up to {}% of the receptions",
+                       share);
+  }
+  if (heard.best_reply >= kFewestArrivals &&
+      std::ranges::any_of(evidence.overdue, [&](WallTime tick) { return slot.contains(tick); })) {
+    return "the cluster fell behind, and withheld reports that would have been late";
+  }
+  return std::nullopt;
 }
 
 void add_neighbouring_reports(const Subject& subject, WallTime at, Verdict& verdict) {
@@ -209,16 +234,11 @@ Verdict verdict_on(const Subject& subject, const Evidence& evidence) {
   const Tally heard = tally(subject, slot);
   Verdict verdict = heard.stations.empty() ? verdict_on_unheard(subject, evidence)
                                            : Verdict{nullptr, reason_from(subject, heard, slot)};
-  if (const int share = put_off_pct(subject, evidence, heard); share > 0) {
-    verdict.reason =
-        fmt::format("the cluster was overloaded, and put off up to {}% of the receptions", share);
-  }
-  for (const Period& stall : evidence.stalls) {
-    if (stall.contains(at)) {
-      verdict.reason =
-          fmt::format("the cluster was not serving from {} to {}", recording::time_text(stall.from),
-                      recording::time_text(stall.to));
+  if (std::optional<std::string> fault = fault_of_cluster(subject, evidence, heard)) {
+    if (heard.best_reply >= kFewestArrivals) {
+      verdict.details.push_back("Of what could be used: " + verdict.reason);
     }
+    verdict.reason = std::move(*fault);
   }
   for (const Beacon& beacon : evidence.network.beacons) {
     if (subject.target == engine::Target{engine::TargetKind::kModeS, beacon.address}) {

@@ -97,5 +97,37 @@ TEST(Verdict, AStoppedClusterIsNotBlamedOnTheStations) {
   EXPECT_THAT(verdict.reason, HasSubstr("not serving"));
 }
 
+TEST(Verdict, AStopNamesAnOverloadThatLedToItAndNotTheSurgeThatFollows) {
+  const auto with_overload = [](Period period) {
+    return verdict_on(heard_by_five(),
+                      {.at = kAt, .stalls = {{kAt - 3s, kAt + 3s}}, .overloads = {{period, 90}}})
+        .reason;
+  };
+  EXPECT_THAT(with_overload({kAt - 2s, kAt - 1s}), testing::EndsWith("Z, in an overload"));
+  EXPECT_THAT(with_overload({kAt + 2s, kAt + 5s}), testing::EndsWith("Z"));
+}
+
+TEST(Verdict, AnOverloadThatLeftFourStationsIsNamedIfItHeldOthersBack) {
+  const Evidence overloaded{.at = kAt, .overloads = {{{kAt - 1s, kAt + 1s}, 60}}};
+  Subject subject = heard_by_five();
+  subject.withheld.push_back({kAircraft, kAt - 200ms, engine::Refusal::kPoorGeometry});
+  EXPECT_THAT(verdict_on(subject, overloaded).reason, HasSubstr("(poor_geometry)"));
+  subject.hearings[4].fate = Fate::kBacklog;
+  const Verdict verdict = verdict_on(subject, overloaded);
+  EXPECT_THAT(verdict.reason, HasSubstr("overloaded, and put off up to 60%"));
+  EXPECT_THAT(verdict.details.at(0), HasSubstr("(poor_geometry)"));
+}
+
+TEST(Verdict, TheEnginesWordOnAnotherSlotDoesNotMakeAHeardAircraftUnheard) {
+  Subject subject = heard_by_five();
+  subject.withheld.push_back({kAircraft, kAt - 2s, engine::Refusal::kNotHeard});
+  EXPECT_THAT(reason(subject), testing::Not(HasSubstr("no station heard")));
+}
+
+TEST(Verdict, AReportThatWouldHaveBeenLateIsBlamedOnTheCluster) {
+  EXPECT_THAT(verdict_on(heard_by_five(), {.at = kAt, .overdue = {kAt + 100ms}}).reason,
+              HasSubstr("fell behind"));
+}
+
 }  // namespace
 }  // namespace wam::explain
