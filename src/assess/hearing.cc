@@ -1,6 +1,7 @@
 #include "assess/hearing.h"
 
 #include <algorithm>
+#include <bit>
 #include <bitset>
 #include <boost/container/small_vector.hpp>
 #include <cmath>
@@ -203,11 +204,11 @@ struct Candidate {
   const ModeAcReception* reception = nullptr;
 };
 
-// The receptions that the target may have sent during `step`, by code and then by when it would
-// have.
-Few<Candidate> candidates_in(Span step, const Gap& gap, const Ecef& place,
-                             const StationWatches& stations) {
-  Few<Candidate> found;
+// The receptions that the target may have sent during `step`. Valid until this thread's next call.
+std::span<const Candidate> candidates_in(Span step, const Gap& gap, const Ecef& place,
+                                         const StationWatches& stations) {
+  thread_local std::vector<Candidate> found;
+  found.clear();
   const StationWatch& anchor = stations.at(*std::ranges::max_element(
       gap.stations, {}, [&](StationId id) { return stations.at(id).readings(); }));
   const StationTime start{step.from.ns + anchor.gap_to(kUtc).ahead_ns(step.from.ns).value_or(0)};
@@ -229,15 +230,38 @@ Few<Candidate> candidates_in(Span step, const Gap& gap, const Ecef& place,
       }
     }
   }
-  std::ranges::stable_sort(found, {},
-                           [](const Candidate& one) { return std::pair(one.code, one.sent); });
   return found;
+}
+
+// By code and then by time, and without most of those that have too little company within `spread`
+// to be placed. Nearly all are other aircraft's, and counting them is far cheaper than sorting.
+Few<Candidate> those_in_company(std::span<const Candidate> all, Duration spread) {
+  constexpr std::size_t kCellsForEach = 8;
+  constexpr std::uint64_t kScatter = 0x9E3779B1;
+  const auto width_bits = std::bit_width(static_cast<std::uint64_t>(spread.count()));
+  std::vector<std::uint8_t> counts(std::bit_ceil(kCellsForEach * all.size()));
+  const auto count_at = [&](const Candidate& one, int offset) -> std::uint8_t& {
+    const auto cell = static_cast<std::uint64_t>((one.sent.ns >> width_bits) + offset);
+    return counts[(one.code * kScatter + cell) & (counts.size() - 1)];
+  };
+  for (const Candidate& one : all) {
+    count_at(one, 0) += count_at(one, 0) < kFewestToPlace ? 1 : 0;
+  }
+  Few<Candidate> kept;
+  std::ranges::copy_if(all, std::back_inserter(kept), [&](const Candidate& one) {
+    const std::size_t beside = std::max(count_at(one, -1), count_at(one, 1));
+    return count_at(one, 0) + beside >= kFewestToPlace;
+  });
+  std::ranges::stable_sort(kept, {},
+                           [](const Candidate& one) { return std::pair(one.code, one.sent); });
+  return kept;
 }
 
 void hear_step(Span step, const Gap& gap, const Witnesses& witnesses, Flight& flight) {
   const WallTime middle = step.from + (step.to - step.from) / 2;
-  const Few<Candidate> found = candidates_in(step, gap, gap.place_at(middle), witnesses.stations);
   const Duration spread = gap.spread_at(middle);
+  const Few<Candidate> found =
+      those_in_company(candidates_in(step, gap, gap.place_at(middle), witnesses.stations), spread);
   for (std::size_t first = 0; first + kFewestToPlace <= found.size();) {
     Reply reply{found[first].sent};
     const auto is_of_it = [&, code = found[first].code](const Candidate& one) {

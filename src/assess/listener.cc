@@ -176,19 +176,32 @@ void Listener::gather(std::size_t index, Span slice) {
   Shard& shard = shards_[index];
   std::vector<Heard>& heard = shard.heard;
   for (Intake& intake : intakes_) {
-    std::ranges::copy_if(std::exchange(intake[index], {}), std::back_inserter(heard),
-                         [&](const Heard& one) { return one.time >= slice.from; });
+    shard.waiting.push_back({std::exchange(intake[index], {})});
   }
-  const auto later =
-      std::ranges::partition(heard, [&](const Heard& one) { return one.time < slice.to; }).begin();
-  auto end = std::remove_if(heard.begin(), later,
-                            [&](const Heard& one) { return !stations_.contains(one.station); });
-  boost::sort::pdqsort_branchless(heard.begin(), end, kComesBefore);
-  end = std::unique(heard.begin(), end, is_repeat);
-  shard.in_slice = end - heard.begin();
-  heard.erase(end, later);
+  std::size_t most = 0;
+  for (const auto& [some, earliest] : shard.waiting) {
+    most += earliest < slice.to ? some.size() : 0;
+  }
+  heard.reserve(most);
+  for (auto& [some, earliest] : shard.waiting) {
+    if (earliest < slice.to) {
+      WallTime left{kLatestTimeNs};
+      std::erase_if(some, [&](const Heard& one) {
+        if (slice.holds(one.time) && stations_.contains(one.station)) {
+          heard.push_back(one);
+        }
+        left = one.time < slice.to ? left : std::min(left, one.time);
+        return one.time < slice.to;
+      });
+      some.shrink_to_fit();
+      earliest = left;
+    }
+  }
+  std::erase_if(shard.waiting, [](const Waiting& some) { return some.heard.empty(); });
+  boost::sort::pdqsort_branchless(heard.begin(), heard.end(), kComesBefore);
+  heard.erase(std::unique(heard.begin(), heard.end(), is_repeat), heard.end());
 
-  for (std::span rest = std::span(heard).first(shard.in_slice); !rest.empty();) {
+  for (std::span rest(heard); !rest.empty();) {
     const auto other = std::ranges::find_if(
         rest, [&](const Heard& one) { return sender_of(one) != sender_of(rest.front()); });
     sort_out({rest.begin(), other}, shard);
@@ -265,8 +278,7 @@ void Listener::hear(Shard& shard, Span slice, const ServiceLog& service) {
     }
   }
   shard.replies.clear();
-  shard.heard.erase(shard.heard.begin(),
-                    shard.heard.begin() + static_cast<std::ptrdiff_t>(shard.in_slice));
+  shard.heard.clear();
 }
 
 void Listener::listen(Span slice, const ServiceLog& service) {

@@ -35,10 +35,15 @@ class Listener {
   struct News : StationNews {
     ReceptionCounts counts;
   };
+  // Receptions come seconds before their slice, and are not looked at again until it is near.
+  struct Waiting {
+    std::vector<Heard> heard;
+    WallTime earliest;  // None is earlier.
+  };
   // Some of the targets, and the Mode A/C receptions of some of the stations.
   struct Shard {
-    std::vector<Heard> heard;
-    std::size_t in_slice = 0;  // The first so many of those.
+    std::vector<Waiting> waiting;
+    std::vector<Heard> heard;  // In the slice.
     std::vector<HeardReply> replies;
     std::map<engine::Target, Flight> flights;
     boost::unordered_flat_map<StationId, News> news;

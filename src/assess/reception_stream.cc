@@ -207,13 +207,24 @@ void stream_receptions(History& history, Span period, const ReceptionSinks& sink
   find_backlog(history, period, backlog);
   FreshStream fresh(history, period, sinks);
   std::size_t waiting = 0;
-  backlog.finish([&](std::span<const Reception> receptions) {
-    if (waiting >= kBatchReceptions / 2 && !receptions.empty()) {
-      fresh.advance_to(std::min(receptions.front().delivered - kLongestUsableLink, period.to));
-      waiting = 0;
+  WallTime last;
+  // The sorter's pieces depend on which thread came first, so slices must not end where they do.
+  const auto ends_slice = [&](const Reception& next) {
+    return std::exchange(last, next.delivered) != next.delivered && waiting >= kBatchReceptions / 2;
+  };
+  backlog.finish([&](std::span<const Reception> rest) {
+    while (!rest.empty()) {
+      std::size_t count = 0;
+      for (; count < rest.size() && !ends_slice(rest[count]); ++count) {
+        ++waiting;
+      }
+      sinks.add(rest.first(count), true);
+      rest = rest.subspan(count);
+      if (!rest.empty()) {
+        fresh.advance_to(std::min(last - kLongestUsableLink, period.to));
+        waiting = 0;
+      }
     }
-    sinks.add(receptions, true);
-    waiting += receptions.size();
   });
   fresh.advance_to(period.to);
 }
