@@ -57,6 +57,11 @@ class Browser:
     def open(self, address: str) -> None:
         self._call("POST", "url", url=address)
 
+    def resize(self, width: int, height: int) -> None:
+        size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
+        self._call("POST", "goog/cdp/execute", cmd="Emulation.setDeviceMetricsOverride",
+                   params=size)
+
     def click(self, selector: str) -> None:
         self._act(selector, "click")
 

@@ -18,6 +18,18 @@ FIGURES = """[...document.querySelectorAll('#summary .figure')]
 WATCH = f"""(window.played = [{FIGURES}], new MutationObserver(() => played.push({FIGURES}))
   .observe(document.getElementById('summary'), {{childList: true, subtree: true}}))"""
 
+# How far two quick clicks on "later" move the time that is asked for, in milliseconds.
+DOUBLE_CLICK = """[0, 1, 2].map((click) => {
+  if (click) document.querySelectorAll('#past a')[1].click();
+  return Number(new URLSearchParams(location.search).get('at'));
+}).map((ms, _, all) => ms - all[0])"""
+
+# The map's width and height, and what lies over it.
+MAP_AND_COVER = """(map => [map.width, map.height, ['layers', 'legend', 'verdict', 'past']
+  .filter((id) => (box => box.top < map.bottom - 1 && box.bottom > map.top + 1)(
+    document.getElementById(id).getBoundingClientRect()))
+])(document.getElementById('map').getBoundingClientRect())"""
+
 Frame = tuple[str | None, ...]
 
 
@@ -85,6 +97,17 @@ class Playback(unittest.TestCase):
         self.assertEqual(self.frame()[0], paused_at[-1][1][:8])
         self.assertIn("coverage=3000", self.page.evaluate("location.search"))
 
+    def use_a_phone(self) -> None:
+        self.page.resize(390, 800)
+        self.assertIn("only for the present", self.page.text("#legend"))
+        width, height, cover = self.page.evaluate(MAP_AND_COVER)
+        self.assertEqual(cover, [])
+        self.assertGreater(min(width, height), 350)
+        self.assertLessEqual(self.page.evaluate("document.documentElement.scrollWidth"), 390)
+        self.page.photograph("phone")
+        self.page.resize(1280, 720)
+        self.assertEqual(self.page.evaluate(DOUBLE_CLICK), [0, 5000, 10_000])
+
     def ask_for_what_is_not_recorded(self) -> None:
         self.page.type("#search", ".")
         self.page.await_text("#panel", "FOUND: 0")
@@ -116,6 +139,7 @@ class Playback(unittest.TestCase):
         for name in NODES[1:]:
             self.sky.cluster.restart(name)
         self.play(live, "outage-recorded")
+        self.use_a_phone()
         self.page.open(self.address)
         self.page.await_text("#summary", "lost in an emergency")
         self.page.photograph("emergency-recalled")

@@ -119,6 +119,7 @@ function applyLayers() {
     { labels: wanted.has('labels'), trails: wanted.has('trails'), links: wanted.has('links') };
   map.redraw();
   byId('recorded-legend').hidden = !picture?.only_reports;
+  byId('no-past-coverage').hidden = !isPast || !wanted.get('coverage');
   coverage.show(isPast ? '' : String(wanted.get('coverage') ?? ''), picture?.coverage_key ?? '');
 }
 
@@ -139,6 +140,7 @@ addEventListener('click', (event) => {
       location.hash = to.hash;
     } else {
       history.pushState(null, '', `/${to.search}${to.hash}`);
+      showFreshness();
       wake();
     }
   }

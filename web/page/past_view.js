@@ -72,8 +72,8 @@ export function showPastBanner(shown, present) {
     refresh(byId('past'), [element('b', {}, text), back]);
     return;
   }
-  const ms = shown.cluster.time_ms;
-  const awaited = present && ![0, ms].includes(wantedMs());
+  const ms = wantedMs() || shown.cluster.time_ms;
+  const awaited = present && ms !== shown.cluster.time_ms;
   refresh(byId('past'), [
     element('b', {}, headline(shown, present) + (awaited ? ` ${reading}` : '')),
     linkToTime(ms - JUMP_MS, '◀ earlier'),
