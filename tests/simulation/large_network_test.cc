@@ -35,8 +35,19 @@ TEST(LargeNetwork, StationsThatReturnCostThoseThatStayedNoReport) {
   outsiders.agents.emplace_back(world, std::set{kFirstCrowdStation});
   world.timeline.run_for(2s);
   EXPECT_GT(world.witness.ticks().rbegin()->second.publication.tick.put_off_pct, 0);
-  world.timeline.run_for(3s);
-  EXPECT_GE(service_between(world, 14s, 19s).reports, service_between(world, 9s, 14s).reports - 1);
+  world.timeline.run_for(4s);
+  // By their own times, since one that is published a tick later is not lost.
+  const auto reports_of_5s_from = [&](Duration from) {
+    std::ptrdiff_t count = 0;
+    for (const auto& [number, sighting] : world.witness.ticks()) {
+      count += std::ranges::count_if(sighting.publication.reports, [&](const auto& report) {
+        return report.time > Timeline::kStart + from && report.time <= Timeline::kStart + from + 5s;
+      });
+    }
+    return count;
+  };
+  EXPECT_GE(reports_of_5s_from(14s), std::max<std::ptrdiff_t>(reports_of_5s_from(9s), 20));
+  EXPECT_LE(to_ms(service_between(world, 14s, 20s).oldest), 1500);
 }
 
 // The verdicts that name an overload, in a cold start on machines that have room once it is warm.

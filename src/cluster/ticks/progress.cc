@@ -44,8 +44,12 @@ Progress progress_of(const Mesh& mesh) {
       unasked_pct = std::max<int>(unasked_pct, peer.news.gateway.unasked_pct);
     }
   }
-  return {heard_by_all_consumers(mesh), pressure_in(mesh), mesh.round_trip(),
-          usual_tick_length(mesh.settings().network), unasked_pct};
+  return {heard_by_all_consumers(mesh),
+          pressure_in(mesh),
+          mesh.round_trip(),
+          usual_tick_length(mesh.settings().network),
+          unasked_pct,
+          mesh.backlog_flows()};
 }
 
 // Each node's word is as old as its heartbeat, and so only its lag is taken from it.

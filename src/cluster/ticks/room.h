@@ -24,6 +24,7 @@ class Capacity {
   [[nodiscard]] double room(const TickQueue::Reading& reading, double most_slowness = 1) const;
 
   [[nodiscard]] bool is_enough() const { return work_ >= 1; }
+  [[nodiscard]] Duration calm_queue() const { return calm_; }
 
  private:
   double work_;

@@ -106,6 +106,33 @@ TEST(Shedder, ShedsNothingUpToAFullLoadOrAfterAnElection) {
   EXPECT_EQ(queue.level(), Shedding::kNothing);
 }
 
+// Each tick is published 150 ms later from 5 s on, which is too short a queue for the room to
+// count.
+Shedding level_as_a_queue_stands(Progress progress, Duration after) {
+  Shedder shedder;
+  engine::Tick tick;
+  while (tick.time < WallTime{} + 5s + after) {
+    tick = {tick.number + 1, tick.time + progress.usual_tick};
+    const engine::TickNumber behind =
+        (tick.time < WallTime{} + 5s ? 50ms : 200ms) / progress.usual_tick;
+    progress.published = std::max(progress.published, tick.number - std::min(tick.number, behind));
+    shedder.decide(tick, progress);
+    shedder.on_cut(tick, progress);
+  }
+  return tick.shedding;
+}
+
+TEST(Shedder, ALargeNetworkShedsTheSurplusOnceAShortQueueStandsAtBusyNodes) {
+  const Progress large{.pressure = Pressure::kBusy, .usual_tick = 50ms};
+  EXPECT_EQ(level_as_a_queue_stands(large, 200ms), Shedding::kNothing);
+  EXPECT_EQ(level_as_a_queue_stands(large, 1s), Shedding::kSurplus);
+  for (const Progress& other :
+       {Progress{.pressure = Pressure::kBusy}, Progress{.usual_tick = 50ms},
+        Progress{.pressure = Pressure::kBusy, .usual_tick = 50ms, .backlog_flows = true}}) {
+    EXPECT_EQ(level_as_a_queue_stands(other, 1s), Shedding::kNothing);
+  }
+}
+
 TEST(Shedder, AShortStallCostsNoReports) {
   Queue queue = at_ease();
   queue.stall(250ms);

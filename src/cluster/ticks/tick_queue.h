@@ -16,6 +16,7 @@ struct Progress {
   Duration round_trip{};  // Between the voters.
   Duration usual_tick = engine::kTickLength;
   int unasked_pct = 0;  // The most that a gateway puts off by itself.
+  bool backlog_flows = false;
 };
 
 // The work of a tick that puts so much off, where a whole one's is 1, and the reverse.
