@@ -10,9 +10,20 @@ Age at the tick, in ms, before any wait to be published. `nation-attacked`, afte
 | three nodes on a busy machine, 4 s of seed 5, two runs | 112 and 125; 298 and 311; 445 and 609 | 204 and 219; 299 and 417; 382 and 554 |
 
 - **Mode S.** The slowest 1% fit the scenario's stalls of a backhaul, which last up to 300 ms. No newer reply exists then.
-- **Mode A/C.** The oldest are all in the corridor. A search of the pool goes back over old replies, and may report one that is 450 ms older than usual. In a cluster, [the corridor's tile](late-tiles.md) is also up to eight ticks late.
+- **Mode A/C.** The oldest are all in the corridor. A search of the pool goes back over old replies, and could report one that is 450 ms older than usual. In a cluster, [the corridor's tile](late-tiles.md) is also up to eight ticks late.
 - A cluster adds 70 ms to both, for uploads and ticks of 50 ms. The far centre adds its 60 ms.
 
-So a report of the corridor can be 750 ms old with no tick waiting at all. The mends are a lower allowance for the search, which touches 9 reports in 24,000, and smaller bursts in that tile.
+So a report of the corridor could be 750 ms old with no tick waiting at all. The mends are a lower allowance for the search, which touches 9 reports in 24,000, and smaller bursts in that tile.
+The allowance is now 200 ms, and also ends the wait of a report that is held for a crossing. The search's own old finds no longer raise what is usual, unless they are too old time after time.
+
+| Mode A/C in the first 20 s: the oldest, ms; reports over 300 ms | `nation-attacked` | four seeds of `three-corridors` |
+|---|---|---|
+| before | 401; 5 | 485; 82 |
+| 200 ms | 337; 1 | 379; 19 |
+| and only plots say what is usual, which loses a crowd on slow links | 289; 0 | 297; 0 |
+| **and finds that are too old** | 288; 0 | 382; 5 |
+
+Delivery is the same. The rows differ in the budget of the blind search too.
+
 That run's feed was not kept. In a later one, on machines that were too slow, nearly all reports over 750 ms old up to second 46 came in the ramp, at the loss, and in an overload. Under a tenth were Mode A/C until that overload.
 The oldest at the loss was 537 ms old at its tick, and then waited 515. So there the ticks' own wait is the larger cause. The feed's change of centre is neither shown nor ruled out.
