@@ -1,6 +1,7 @@
 #include "engine/mode_ac/grouping/mode_ac_lane.h"
 
 #include <gtest/gtest.h>
+#include <random>
 
 #include "engine/mode_s/test_flights.h"
 
@@ -58,6 +59,53 @@ TEST(ModeAcLane, GroupsACommonCodeFromAWholeContinentInOneBurst) {
   }
   EXPECT_EQ(output.plots.size(), kRegions * kEach);
   EXPECT_TRUE(output.leftovers.empty());
+}
+
+// All hover over one region, and each sends code 7000 ten times a second to seven stations.
+TEST(ModeAcLane, PlotsEachOfManyOnOneCodeOnceASecondAndAStrangerAmongThemAtOnce) {
+  constexpr int kAircraft = 225;
+  constexpr TickNumber kCountedFrom = 200;
+  constexpr TickNumber kLast = 320;
+  const std::shared_ptr<const Sites> sites = continent();
+  std::minstd_rand random(7);
+  std::vector<Ecef> aircraft;
+  aircraft.reserve(kAircraft);
+  for (int i = 0; i < kAircraft; ++i) {
+    const int row = i / 15;
+    aircraft.push_back(to_ecef(in_region(0, 0.04 * (i % 15) - 0.25, 0.035 * row - 0.25, 3000)));
+  }
+  const Ecef stranger = aircraft[55] + 1500 * east_north_up(aircraft[55]).row(0).transpose();
+
+  ModeAcLane lane;
+  ModeAcOutput output;
+  for (TickNumber tick = 1; tick <= kLast + 4; ++tick) {
+    const WallTime start = kStart + static_cast<int>(tick) * kTickLength;
+    std::vector<Reception> receptions;
+    const auto send = [&](const Ecef& from) {
+      const WallTime sent = start + Duration{random() % 20'000'000};
+      for (const Site& site : sites->all().first(7)) {
+        const WallTime heard =
+            sent + Duration{std::lround(test_sky::true_flight_ns(from, site.position_ecef_m))};
+        receptions.push_back({{heard.ns}, heard, site.id, -2000, mode_ac_frame(07000)});
+      }
+    };
+    for (std::size_t i = tick % 4; i < aircraft.size() && tick < kLast; i += 4) {
+      send(aircraft[i]);
+    }
+    if (tick == kLast - 20) {
+      send(stranger);
+    }
+    RefusalCounts refusals;
+    lane.step(Context(ideal_parts(sites, {tick, start + kTickLength})),
+              LaneInput(receptions).mode_ac, output, refusals);
+  }
+  std::erase_if(output.plots,
+                [&](const Plot& plot) { return plot.time < kStart + kCountedFrom * kTickLength; });
+  EXPECT_EQ(output.plots.size(), 3 * kAircraft + 1);
+  const auto is_strangers = [&](const Plot& plot) {
+    return test_sky::horizontal_m(plot.position(), stranger) < 40;
+  };
+  EXPECT_EQ(std::ranges::count_if(output.plots, is_strangers), 1);
 }
 
 TEST(ModeAcLane, HandsOverAllLeftoversOfAPooledStationAndASampleOfAnother) {
