@@ -28,8 +28,8 @@ template <class List, class Key, class Projection>
                                                          Projection key) {
   std::size_t first = 0;
   for (std::size_t length = sorted.size() + 1; length > 1; length -= length / 2) {
-    first += static_cast<std::size_t>(std::invoke(key, sorted[first + length / 2 - 1]) < bound) *
-             (length / 2);
+    const std::size_t middle = first + length / 2;
+    first = std::invoke(key, sorted[middle - 1]) < bound ? middle : first;
   }
   return static_cast<std::uint32_t>(first);
 }

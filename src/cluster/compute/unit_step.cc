@@ -116,7 +116,8 @@ class LaneStepper {
       section_.put(input);
       put_section(sections_, input.tile, section_.view());
     }
-    output_.mode_ac = {};
+    output_.mode_ac.plots.clear();
+    output_.mode_ac.leftovers.clear();
     finish(step_, task, output_, sections_, heard_.size() / kReceptionsPerMicrosecond);
   }
 

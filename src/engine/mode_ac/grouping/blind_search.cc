@@ -22,6 +22,10 @@ constexpr std::size_t kMostPartners = kMostHearings - 1;
 constexpr std::size_t kManyPartners = 8;
 constexpr std::ptrdiff_t kPartnersApart = 6;
 
+// A key holds the top of a float's bits, which sort as it does, a station and a place.
+constexpr int kFieldBits = 20;
+constexpr std::uint64_t kField = std::uint64_t{1} << kFieldBits;
+
 constexpr double kMiddleHeightM = 3000;
 constexpr double kHighestM = 20'000;
 // Noise can make the square of a low aircraft's height negative, by up to this.
@@ -59,13 +63,33 @@ std::optional<double> up_m(const Eigen::Vector3d& base, const Eigen::Vector3d& s
   return std::nullopt;
 }
 
+// Counting needs no branch. It goes by the floats alone, which seldom tie for two stations.
+void sort_keys(std::span<std::uint64_t> keys) {
+  constexpr std::size_t kMostCounted = 128;
+
+  if (keys.size() <= kMostCounted) {
+    thread_local struct {
+      std::array<std::uint64_t, kMostCounted> keys;
+      std::array<std::int32_t, kMostCounted> tops;
+      std::array<std::int32_t, kMostCounted> ranks;
+    } memory;
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      memory.keys[i] = keys[i];
+      memory.tops[i] = ~static_cast<std::int32_t>((keys[i] >> 2 * kFieldBits) * kMostCounted + i);
+    }
+    rank(std::span(memory.tops).first(keys.size()), memory.ranks.data());
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      keys[memory.ranks[i]] = memory.keys[i];
+    }
+  }
+  if (!std::ranges::is_sorted(keys)) {
+    boost::sort::pdqsort_branchless(keys.begin(), keys.end());
+  }
+}
+
 }  // namespace
 
 void BlindSearch::start(Burst& burst, std::uint32_t seed, std::size_t fewest) {
-  // A key holds the top of a float's bits, which sort as it does, a station and a place.
-  constexpr int kFieldBits = 20;
-  constexpr std::uint64_t kField = std::uint64_t{1} << kFieldBits;
-
   burst_ = &burst;
   seed_ = seed;
   next_triple_ = 0;
@@ -83,10 +107,10 @@ void BlindSearch::start(Burst& burst, std::uint32_t seed, std::size_t fewest) {
   keys_.resize(company.places.size());
   std::ranges::transform(company.places, keys_.begin(), [&](std::uint32_t place) {
     const float baseline_m2 = (burst.station_m(place) - rough_origin).squaredNorm();
-    const std::uint64_t rank = std::bit_cast<std::uint32_t>(baseline_m2) >> 7;
-    return (rank * kField + burst.station(place) % kField) * kField + place;
+    const std::uint64_t top = std::bit_cast<std::uint32_t>(baseline_m2) >> 7;
+    return (top * kField + burst.station(place) % kField) * kField + place;
   });
-  boost::sort::pdqsort_branchless(keys_.begin(), keys_.end());
+  sort_keys(keys_);
 
   const PlaceRow& own = burst.row_of(seed);
   offers_.resize(std::max(offers_.size(), keys_.size()));

@@ -19,9 +19,9 @@ namespace wam::engine {
                                             std::uint32_t span_ns, WaitingColumns& waiting,
                                             std::uint32_t* others);
 
-// From the top: a code, 32 bits of time, and a row.
+// From the top: a zero, a code, 32 bits of time, and a row.
 using SortKey = std::uint64_t;
-constexpr int kRowBits = 20;
+constexpr int kRowBits = 19;
 [[nodiscard]] constexpr SortKey key_of(Code code, std::uint32_t ns, std::uint32_t row) {
   return (SortKey{code} << 32 | ns) << kRowBits | row;
 }

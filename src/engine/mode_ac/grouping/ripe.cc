@@ -14,7 +14,8 @@ void sort_keys(std::span<SortKey> keys) {
     boost::sort::pdqsort_branchless(keys.begin(), keys.end());
   } else {
     thread_local const hwy::Sorter sorter;
-    sorter(keys.data(), keys.size(), hwy::SortAscending());
+    // AVX2 can compare only signed numbers.
+    sorter(reinterpret_cast<std::int64_t*>(keys.data()), keys.size(), hwy::SortAscending());
   }
 }
 

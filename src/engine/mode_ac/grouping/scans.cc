@@ -2,6 +2,7 @@
 #include "engine/mode_ac/grouping/scans.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
@@ -174,26 +175,44 @@ Scanned company(const Columns& columns, Stretch places, std::uint32_t seed, floa
   return {count, end};
 }
 
-constexpr hn::CappedTag<std::uint16_t, 2 * kWidestScan> kStations;
+constexpr hn::CappedTag<std::int16_t, EarBlock::kRows> kStations;
 constexpr std::uint32_t kFollowers = 3;
-constexpr std::uint32_t kEarCount = kNoEars.size();
 
-// A bit for each ear of kWidestScan rows. It is set if `test` passes that station.
-template <class Test>
-HWY_INLINE std::uint64_t ear_bits(const Ears* ears, const Test& test) {
-  std::uint64_t all_bits = 0;
-#pragma GCC unroll 4
-  for (std::uint32_t ear = 0; ear < kWidestScan * kEarCount; ear += hn::Lanes(kStations)) {
-    std::uint64_t bits = 0;
-    hn::StoreMaskBits(kStations, test(hn::LoadU(kStations, ears->data() + ear)),
-                      reinterpret_cast<std::uint8_t*>(&bits));
-    all_bits |= bits << ear;
-  }
-  return all_bits;
+// Which of a register's rows, from `row` on, have that ear at `station`.
+HWY_INLINE auto are_at(const EarBlock& block, std::size_t ear, std::size_t row,
+                       std::uint32_t station) {
+  return hn::Eq(hn::Load(kStations, reinterpret_cast<const std::int16_t*>(&block.by_ear[ear][row])),
+                hn::Set(kStations, static_cast<std::int16_t>(station)));
 }
 
-HWY_INLINE auto are_at(hn::Vec<decltype(kStations)> ears, std::uint32_t station) {
-  return hn::Eq(ears, hn::Set(kStations, static_cast<std::uint16_t>(station)));
+// Lists the rows that have an ear at `station`.
+HWY_INLINE std::uint32_t rows_at(std::span<const EarBlock> ears, std::uint32_t station,
+                                 std::uint32_t* found) {
+  constexpr std::size_t kBlocksInAWord = 64 / EarBlock::kRows;
+
+  std::uint32_t count = 0;
+  for (std::size_t first = 0; first < ears.size(); first += kBlocksInAWord) {
+    std::uint64_t bits = 0;
+    for (std::size_t block = 0; block < std::min(kBlocksInAWord, ears.size() - first); ++block) {
+      for (std::size_t row = 0; row < EarBlock::kRows; row += hn::Lanes(kStations)) {
+        auto any = hn::FirstN(kStations, 0);
+#pragma GCC unroll 4
+        for (std::size_t ear = 0; ear < kNoEars.size(); ++ear) {
+          any = hn::Or(any, are_at(ears[first + block], ear, row, station));
+        }
+        std::uint64_t some = 0;
+        hn::StoreMaskBits(kStations, any, reinterpret_cast<std::uint8_t*>(&some));
+        bits |= some << (block * EarBlock::kRows + row);
+      }
+    }
+    // Most words have one bit or none, and a branch between those would be mispredicted.
+    do {
+      found[count] = static_cast<std::uint32_t>(first * EarBlock::kRows + std::countr_zero(bits));
+      count += static_cast<std::uint32_t>(bits != 0);
+      bits &= bits - 1;
+    } while (bits != 0);
+  }
+  return count;
 }
 
 // In a long run most receptions that are left are strays, with few near them in space and time.
@@ -216,7 +235,7 @@ HWY_INLINE bool is_stray(const Columns& columns, std::uint32_t seed, std::uint32
   return count + (is_in_throng ? 2 : 0) < kFollowers;
 }
 
-Scanned at_an_ear(const Columns& columns, Stretch places, std::span<const Ears> ears,
+Scanned at_an_ear(const Columns& columns, Stretch places, std::span<const EarBlock> ears,
                   std::uint32_t* found) {
   const std::uint32_t end = std::max(places.end, kFollowers) - kFollowers;
   for (std::uint32_t place = places.first; place < end; place += width()) {
@@ -226,16 +245,7 @@ Scanned at_an_ear(const Columns& columns, Stretch places, std::span<const Ears> 
       if (is_stray(columns, seed, places.end)) {
         continue;
       }
-      const std::uint32_t station = columns.station[seed];
-      std::uint32_t count = 0;
-      for (std::uint32_t row = 0; row < ears.size(); row += kWidestScan) {
-        for (std::uint64_t bits = ear_bits(
-                 &ears[row], [station](auto some) HWY_ATTR { return are_at(some, station); });
-             bits != 0; bits &= bits - 1) {
-          found[count++] = row + std::countr_zero(bits) / kEarCount;
-        }
-      }
-      if (count > 0) {
+      if (const std::uint32_t count = rows_at(ears, columns.station[seed], found); count > 0) {
         return {count, seed};
       }
     }
@@ -244,23 +254,25 @@ Scanned at_an_ear(const Columns& columns, Stretch places, std::span<const Ears> 
 }
 
 std::size_t with_ears(const Columns& columns, std::span<const std::uint32_t> group,
-                      std::span<const Ears> ears, int fewest) {
-  static_assert(kEarCount == 4);
-  constexpr std::uint64_t kOnes = 0x1111'1111'1111'1111;
-  const auto are_heard = [&](auto some) HWY_ATTR {
-    auto is_heard = hn::FirstN(kStations, 0);
-    for (const std::uint32_t place : group) {
-      is_heard = hn::Or(is_heard, are_at(some, columns.station[place]));
-    }
-    return is_heard;
-  };
+                      std::span<const EarBlock> ears, int fewest) {
   std::size_t count = 0;
-  for (std::uint32_t row = 0; row < ears.size(); row += kWidestScan) {
-    // Each row's sum is in four bits, of which the top one is then set from `fewest` on.
-    const std::uint64_t bits = ear_bits(&ears[row], are_heard);
-    const std::uint64_t sums =
-        (bits & kOnes) + (bits >> 1 & kOnes) + (bits >> 2 & kOnes) + (bits >> 3 & kOnes);
-    count += hwy::PopCount((sums + (8 - fewest) * kOnes) & 8 * kOnes);
+  for (const EarBlock& block : ears) {
+    for (std::size_t row = 0; row < EarBlock::kRows; row += hn::Lanes(kStations)) {
+      std::array<hn::Mask<decltype(kStations)>, kNoEars.size()> are_heard;
+      are_heard.fill(hn::FirstN(kStations, 0));
+      for (const std::uint32_t place : group) {
+#pragma GCC unroll 4
+        for (std::size_t ear = 0; ear < are_heard.size(); ++ear) {
+          are_heard[ear] = hn::Or(are_heard[ear], are_at(block, ear, row, columns.station[place]));
+        }
+      }
+      auto lacking = hn::Set(kStations, static_cast<std::int16_t>(fewest));
+#pragma GCC unroll 4
+      for (const auto& some : are_heard) {
+        lacking = hn::Add(lacking, hn::VecFromMask(kStations, some));
+      }
+      count += hn::CountTrue(kStations, hn::Lt(lacking, hn::Set(kStations, 1)));
+    }
   }
   return count;
 }
@@ -280,17 +292,29 @@ std::size_t near(const Cell* cells, std::uint32_t count, Cell cell, std::uint32_
   return size;
 }
 
-std::size_t greatest(const std::int32_t* keys, std::uint32_t size, std::int32_t count,
+// How many of `keys` are greater than each of a register's.
+HWY_INLINE auto count_greater(std::span<const std::int32_t> keys, std::uint32_t row) {
+  const auto own = hn::LoadU(kWholes, keys.data() + row);
+  auto count = hn::Zero(kWholes);
+  for (const std::int32_t other : keys) {
+    count = hn::Sub(count, hn::VecFromMask(kWholes, hn::Lt(own, hn::Set(kWholes, other))));
+  }
+  return count;
+}
+
+void ranks(std::span<const std::int32_t> keys, std::int32_t* greater) {
+  for (std::uint32_t row = 0; row < keys.size(); row += width()) {
+    hn::StoreU(count_greater(keys, row), kWholes, greater + row);
+  }
+}
+
+std::size_t greatest(std::span<const std::int32_t> keys, std::int32_t count,
                      std::uint32_t* places) {
   std::size_t kept = 0;
-  for (std::uint32_t row = 0; row < size; row += width()) {
-    const auto own = hn::LoadU(kWholes, keys + row);
-    auto room = hn::Set(kWholes, count);
-    for (const std::int32_t other : std::span(keys, size)) {
-      room = hn::Add(room, hn::VecFromMask(kWholes, hn::Lt(own, hn::Set(kWholes, other))));
-    }
+  for (std::uint32_t row = 0; row < keys.size(); row += width()) {
     kept += put(hn::LoadU(kPlaces, places + row),
-                hn::And(hn::Gt(room, hn::Zero(kWholes)), hn::FirstN(kWholes, size - row)),
+                hn::And(hn::Lt(count_greater(keys, row), hn::Set(kWholes, count)),
+                        hn::FirstN(kWholes, keys.size() - row)),
                 places + kept);
   }
   return kept;
@@ -311,6 +335,7 @@ HWY_EXPORT(close_ones);
 HWY_EXPORT(at_an_ear);
 HWY_EXPORT(with_ears);
 HWY_EXPORT(near);
+HWY_EXPORT(ranks);
 HWY_EXPORT(greatest);
 
 void Columns::resize(std::size_t rows) {
@@ -346,13 +371,26 @@ Scanned list_company(const Columns& columns, Stretch places, std::uint32_t seed,
   return WAM_WIDEST(company)(columns, places, seed, farthest_m, found);
 }
 
-Scanned next_at_an_ear(const Columns& columns, Stretch places, std::span<const Ears> ears,
+Ears ears_of(std::span<const EarBlock> blocks, std::size_t row) {
+  Ears ears;
+  std::ranges::transform(blocks[row / EarBlock::kRows].by_ear, ears.begin(),
+                         [row](const auto& stations) { return stations[row % EarBlock::kRows]; });
+  return ears;
+}
+
+void set_ears(std::span<EarBlock> blocks, std::size_t row, const Ears& ears) {
+  for (std::size_t ear = 0; ear < ears.size(); ++ear) {
+    blocks[row / EarBlock::kRows].by_ear[ear][row % EarBlock::kRows] = ears[ear];
+  }
+}
+
+Scanned next_at_an_ear(const Columns& columns, Stretch places, std::span<const EarBlock> ears,
                        std::uint32_t* found) {
   return WAM_WIDEST(at_an_ear)(columns, places, ears, found);
 }
 
 std::size_t count_with_ears(const Columns& columns, std::span<const std::uint32_t> group,
-                            std::span<const Ears> ears, int fewest) {
+                            std::span<const EarBlock> ears, int fewest) {
   return WAM_WIDEST(with_ears)(columns, group, ears, fewest);
 }
 
@@ -369,10 +407,13 @@ std::size_t list_near(std::span<const Cell> cells, Cell cell, std::uint32_t* fou
   return WAM_WIDEST(near)(cells.data(), static_cast<std::uint32_t>(cells.size()), cell, found);
 }
 
+void rank(std::span<const std::int32_t> keys, std::int32_t* greater) {
+  WAM_WIDEST(ranks)(keys, greater);
+}
+
 std::size_t keep_greatest(std::span<const std::int32_t> keys, std::size_t count,
                           std::uint32_t* places) {
-  return WAM_WIDEST(greatest)(keys.data(), static_cast<std::uint32_t>(keys.size()),
-                              static_cast<std::int32_t>(count), places);
+  return WAM_WIDEST(greatest)(keys, static_cast<std::int32_t>(count), places);
 }
 
 }  // namespace wam::engine

@@ -6,10 +6,12 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <vector>
 
 #include "engine/mode_ac/grouping/flight.h"
+#include "engine/prefetch.h"
 
 namespace wam::engine {
 
@@ -88,17 +90,29 @@ struct Turnout {
 [[nodiscard]] Scanned list_company(const Columns& columns, Stretch places, std::uint32_t seed,
                                    float farthest_m, std::uint32_t* found);
 
-// Different stations, by StationIndex. A list of these is followed by kWidestScan of kNoEars.
+// Different stations, by StationIndex.
 using Ears = std::array<std::uint16_t, 4>;
 constexpr Ears kNoEars{UINT16_MAX, UINT16_MAX, UINT16_MAX, UINT16_MAX};
+
+// The Ears of some rows. Those after a list's last have kNoEars.
+struct alignas(kCacheLineBytes) EarBlock {
+  static constexpr std::size_t kRows = 16;
+
+  std::array<std::array<std::uint16_t, kRows>, kNoEars.size()> by_ear;
+
+  EarBlock() { std::memset(&by_ear, UINT8_MAX, sizeof by_ear); }
+};
+[[nodiscard]] Ears ears_of(std::span<const EarBlock> blocks, std::size_t row);
+void set_ears(std::span<EarBlock> blocks, std::size_t row, const Ears& ears);
+
 // Ends at the first free place that three more follow, and whose station is among `ears`. Lists the
 // rows of those.
 [[nodiscard]] Scanned next_at_an_ear(const Columns& columns, Stretch places,
-                                     std::span<const Ears> ears, std::uint32_t* found);
+                                     std::span<const EarBlock> ears, std::uint32_t* found);
 // How many rows have `fewest` or more of the stations of `group`.
 [[nodiscard]] std::size_t count_with_ears(const Columns& columns,
                                           std::span<const std::uint32_t> group,
-                                          std::span<const Ears> ears, int fewest);
+                                          std::span<const EarBlock> ears, int fewest);
 
 // A rough place, which comes round again every 2,000 km: ten bits for each axis, of which one is
 // spare.
@@ -110,6 +124,8 @@ constexpr float kNearCellM = 12'000;
 // Lists the rows of all within kNearCellM of `cell`, and a few more. The overrun must be readable.
 [[nodiscard]] std::size_t list_near(std::span<const Cell> cells, Cell cell, std::uint32_t* found);
 
+// For each of `keys`, how many others are greater. The overrun must be readable.
+void rank(std::span<const std::int32_t> keys, std::int32_t* greater);
 // Leaves those of `places` that have the `count` greatest of `keys`, in order. No two keys are
 // equal.
 [[nodiscard]] std::size_t keep_greatest(std::span<const std::int32_t> keys, std::size_t count,

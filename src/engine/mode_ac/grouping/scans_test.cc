@@ -30,7 +30,7 @@ std::vector<List> answers() {
   std::vector<SortKey> sort_keys(columns.at_ns.size());
   std::vector<Cell> cells(sort_keys.size());
   std::vector<std::int32_t> keys(sort_keys.size());
-  std::vector<Ears> ears(sort_keys.size(), kNoEars);
+  std::vector<EarBlock> ears(kRows / EarBlock::kRows + 1);
   for (std::uint32_t row = 0, at_ns = 0; row < kRows; ++row) {
     at_ns += row % 9 == 0 ? 100 : random() % 50'000;
     const auto station = static_cast<std::uint16_t>(random() % stations.size());
@@ -38,7 +38,9 @@ std::vector<List> answers() {
     sort_keys[row] = key_of(static_cast<Code>(row / 50), at_ns, row);
     cells[row] = cell_of({along_m(), along_m(), along_m() / 100});
     keys[row] = static_cast<std::int32_t>(random() % 1000 * kRows + row);
-    std::iota(ears[row].begin(), ears[row].end(), random() % 100);
+    Ears own;
+    std::iota(own.begin(), own.end(), random() % 100);
+    set_ears(ears, row, own);
   }
   fill(columns, {0, kRows}, sort_keys.data(), waiting.tag.data(), stations.data());
 
@@ -61,7 +63,7 @@ std::vector<List> answers() {
     scanned = list_company(columns, {row / 2, rest.end}, row, 150'000, found.data());
     note(scanned.found, scanned.end);
     const std::span group = std::span(found).first(std::min(scanned.found, 7U));
-    const std::span some_ears = std::span(ears).first(row / kWidestScan * kWidestScan);
+    const std::span some_ears = std::span(ears).first(row / EarBlock::kRows);
     all.push_back({tally.exact, tally.fitting, tally.near, tally.scanned,
                    group.empty() ? 0 : count_close(columns, {0, kRows}, group, 300'000),
                    static_cast<std::uint32_t>(count_with_ears(columns, group, some_ears, 2))});
@@ -70,6 +72,9 @@ std::vector<List> answers() {
     note(list_near({cells.data(), row}, cells[row], found.data()));
     std::iota(found.begin(), found.end(), 0);
     note(keep_greatest({keys.data(), row}, 12, found.data()));
+    std::vector<std::int32_t> ranks(keys.size());
+    rank({keys.data(), row}, ranks.data());
+    all.emplace_back(ranks.begin(), ranks.begin() + row);
     sending.tolerance_m = 1000;
     const std::uint32_t moved = take_fitting(columns, rest, sending);
     note(list_free(columns, rest, found.data()), moved);
@@ -131,6 +136,27 @@ TEST(Scans, RowsCalibrateWhatTheyCoverAsTheClockDoes) {
     }
   }
   hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(Scans, EarsAreFoundInEveryRow) {
+  constexpr std::uint32_t kRows = 150;
+  Columns columns;
+  columns.resize(4);
+  std::iota(columns.station.begin(), columns.station.end(), 40'000);
+  const List group{0, 1, 2, 3};
+  std::vector<EarBlock> ears(kRows / EarBlock::kRows + 1);
+  List expected;
+  List found(kRows + kWidestScan);
+  for (std::uint32_t row = 0; row < kRows; ++row) {
+    Ears own{40'000, row % 2 == 0 ? Ears::value_type{40'003} : Ears::value_type{7}, 8, 9};
+    std::ranges::rotate(own, own.begin() + row % 3);
+    set_ears(ears, row, own);
+    expected.push_back(row);
+    const Scanned scanned = next_at_an_ear(columns, {0, 4}, ears, found.data());
+    ASSERT_EQ(List(found.begin(), found.begin() + scanned.found), expected);
+    ASSERT_EQ(count_with_ears(columns, group, ears, 1), row + 1);
+    ASSERT_EQ(count_with_ears(columns, group, ears, 2), row / 2 + 1);
+  }
 }
 
 TEST(Scans, ANearCellIsFoundOnEverySideAndAcrossEveryBorder) {

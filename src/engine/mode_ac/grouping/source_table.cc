@@ -38,8 +38,7 @@ bool SourceTable::follow(const Sites& sites) {
 
 void SourceTable::Shelf::resize(std::size_t count) {
   sources.resize(count);
-  ears.resize(count);
-  ears.resize(count + kWidestScan, kNoEars);
+  ears.resize((count + EarBlock::kRows - 1) / EarBlock::kRows);
   cells.resize(count + kWidestScan);
 }
 
@@ -59,7 +58,7 @@ SourceTable::Seed SourceTable::next_seed(const Burst& burst, std::uint32_t first
   }
   Row* const rows = room_for(count());
   const Scanned scanned =
-      next_at_an_ear(burst.columns(), {first, burst.run().end}, open_->all_ears(), rows);
+      next_at_an_ear(burst.columns(), {first, burst.run().end}, open_->ears, rows);
   for (const Row row : std::span(rows, scanned.found)) {
     prefetch_line(&open_->sources[row]);
   }
@@ -71,7 +70,7 @@ std::size_t SourceTable::count_heard(const Burst& burst, Places group, int fewes
     return 0;
   }
   return count_with_ears(burst.columns(), group.first(std::min(group.size(), kMostHearings)),
-                         open_->all_ears(), fewest);
+                         open_->ears, fewest);
 }
 
 std::optional<SourceTable::Row> SourceTable::nearest(NetworkTime time,
@@ -118,16 +117,16 @@ Source& SourceTable::update(Row row, NetworkTime time, const Fix& fix, const Gro
   Source& source = open_->sources[row];
   source.update(time, fix, air);
   open_->cells[row] = cell_at(source);
-  for (std::size_t ear = 0; ear < kNoEars.size(); ++ear) {
-    open_->ears[row][ear] = static_cast<std::uint16_t>(group[ear].station);
-  }
+  Ears ears;
+  std::ranges::transform(std::span(group.data(), ears.size()), ears.begin(), &Leftover::station);
+  set_ears(open_->ears, row, ears);
   return source;
 }
 
 void SourceTable::prefetch() const { engine::prefetch(std::span(codes_)); }
 
 void SourceTable::prefetch_for(const Ripe& ripe, std::span<const Run> runs) const {
-  constexpr std::size_t kMostEars = 256;  // The processor fetches the rest of a list by itself.
+  constexpr std::size_t kMostBlocks = 16;  // The processor fetches the rest of a list by itself.
 
   boost::container::small_vector<std::pair<const Shelf*, std::size_t>, 64> wanted;
   for (auto run = runs.begin(); run != runs.end();) {
@@ -141,7 +140,7 @@ void SourceTable::prefetch_for(const Ripe& ripe, std::span<const Run> runs) cons
     }
   }
   for (const auto& [shelf, receptions] : wanted) {
-    engine::prefetch(std::span(shelf->ears).first(std::min(shelf->ears.size(), kMostEars)));
+    engine::prefetch(std::span(shelf->ears).first(std::min(shelf->ears.size(), kMostBlocks)));
     if (shelf->sources.size() <= receptions) {
       engine::prefetch(std::span(shelf->sources));
     }
@@ -156,7 +155,8 @@ void SourceTable::expire(NetworkTime now) {
     for (std::size_t row = count; row-- > 0;) {
       if (std::chrono::abs(now - shelf.sources[row].time()) > Source::kLasts) {
         --count;
-        shelf.ears[row] = shelf.ears[count];
+        set_ears(shelf.ears, row, ears_of(shelf.ears, count));
+        set_ears(shelf.ears, count, kNoEars);
         shelf.cells[row] = shelf.cells[count];
         shelf.sources[row] = shelf.sources[count];
       }
@@ -172,7 +172,9 @@ void SourceTable::write(serial::Writer& writer) const {
   writer.put(std::tie(revision_, station_count_, codes_));
   for (const Shelf& shelf : shelves_) {
     writer.put(shelf.sources);
-    writer.raw(shelf.ears.data(), shelf.all_ears().size_bytes());
+    for (std::size_t row = 0; row < shelf.sources.size(); ++row) {
+      writer.raw(ears_of(shelf.ears, row).data(), sizeof(Ears));
+    }
   }
 }
 
@@ -188,7 +190,11 @@ void SourceTable::read(serial::Reader& reader) {
   for (Shelf& shelf : shelves_) {
     reader.get(shelf.sources);
     shelf.resize(shelf.sources.size());
-    reader.raw(shelf.ears.data(), shelf.all_ears().size_bytes());
+    for (std::size_t row = 0; row < shelf.sources.size(); ++row) {
+      Ears ears{};
+      reader.raw(ears.data(), sizeof ears);
+      set_ears(shelf.ears, row, ears);
+    }
     std::ranges::transform(shelf.sources, shelf.cells.begin(), cell_at);
     source_count_ += shelf.sources.size();
   }

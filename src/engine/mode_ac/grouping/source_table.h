@@ -56,14 +56,13 @@ class SourceTable {
   void read(serial::Reader& reader);
 
  private:
-  // One code's, side by side. The first two lists have the overrun of a scan.
+  // One code's, side by side. The cells have the overrun of a scan.
   struct Shelf {
-    std::vector<Ears> ears;
+    std::vector<EarBlock> ears;
     std::vector<Cell> cells;  // Where they last were.
     std::vector<Source> sources;
 
     void resize(std::size_t count);
-    [[nodiscard]] std::span<const Ears> all_ears() const { return {ears.data(), sources.size()}; }
   };
 
   [[nodiscard]] std::size_t shelf_for(Code code) const;  // Where it is, or would go.
