@@ -258,8 +258,9 @@ std::size_t with_ears(const Columns& columns, std::span<const std::uint32_t> gro
   std::size_t count = 0;
   for (const EarBlock& block : ears) {
     for (std::size_t row = 0; row < EarBlock::kRows; row += hn::Lanes(kStations)) {
-      std::array<hn::Mask<decltype(kStations)>, kNoEars.size()> are_heard;
-      are_heard.fill(hn::FirstN(kStations, 0));
+      const auto none = hn::FirstN(kStations, 0);
+      std::array are_heard{none, none, none, none};
+      static_assert(are_heard.size() == kNoEars.size());
       for (const std::uint32_t place : group) {
 #pragma GCC unroll 4
         for (std::size_t ear = 0; ear < are_heard.size(); ++ear) {
