@@ -27,7 +27,7 @@ The rule was chosen on eight of those runs. The other twelve are disturbed runs 
 
 | run | reports | cause |
 |---|---|---|
-| `three-corridors` 8107, disturbed | 1 in each of two runs, 390 m off | A track outlived its aircraft by 2.6 s. |
+| `three-corridors` 8107, disturbed | 1 in each of two runs, 390 m off | A track outlived its aircraft by 2.6 s. Trusting a shared squawk less after a silence missed 1% more slots in six runs, and showed no gain. |
 | `three-corridors` 8102, disturbed | a wrong altitude | The first report was right for an aircraft 105 m from the id's later one. |
 | `three-corridors` 8105 and 8106 | 6 wrong squawks, of three aircraft | Each is a shared code for a discrete one. In one, the track had hopped to an aircraft whose 6416 holds its 2000. The others are not traced. |
 | `rare-aircraft` 8103, disturbed | 3 of no aircraft | A phantom midway between two aircraft that fly abreast, 2.3 km apart, with one squawk and level. It had a code of its own, and replies under one radar only. |

@@ -23,7 +23,10 @@ The allowance is now 200 ms, and also ends the wait of a report that is held for
 | and only plots say what is usual, which loses a crowd on slow links | 289; 0 | 297; 0 |
 | **and finds that are too old** | 288; 0 | 382; 5 |
 
-Delivery is the same. The rows differ in the budget of the blind search too.
+Delivery is the same. The rows differ in the budget of the blind search too. Over 70 s of `nation-attacked`, with other changes, the oldest is 321 ms.
+
+**One source is left.** A Mode A/C reply that fills a Mode S aircraft's slot [waits up to 700 ms](bugs/wingman-stands-in.md) for a sign of life. On seed 7, `rare-aircraft` had four such reports, of 620 to 710 ms, and `nation-attacked` none.
+A wait of 300 ms removed them at no cost on four loads. But one of the links' delay and 250 ms lost 0.09 and 0.94 point of Mode S delivery on the second generator's `corridor_half` and `dense_radio`, so it was not committed.
 
 That run's feed was not kept. In a later one, on machines that were too slow, nearly all reports over 750 ms old up to second 46 came in the ramp, at the loss, and in an overload. Under a tenth were Mode A/C until that overload.
 The oldest at the loss was 537 ms old at its tick, and then waited 515. So there the ticks' own wait is the larger cause. The feed's change of centre is neither shown nor ruled out.
