@@ -118,7 +118,7 @@ Earlier testers made the changes to the checker. **No limit, timing, workload or
 
 | file | change | verdict |
 |---|---|---|
-| `bench/odd_networks.py` | New kinds of draw, `--disturbed` and `--against-fewer`. `--most-wrong` counts all draws together. | As strict, or stricter. Only the new draws have added receivers, which make no report due. |
+| `bench/odd_networks.py` | New kinds of draw, `--disturbed` and `--against-fewer`. `--most-wrong` counts all draws together. | As strict, or stricter. Only the new draws have added receivers, which make no report due. Its split into four files kept every line, but that the scorer is now told of no shift, where it guessed one. |
 | `tests/bench/CMakeLists.txt` | Each draw is a test. Excused draws have floors, or are known bugs of silence. | Stricter, and every seed of 0.6.0 is still run. The first reading was wrong about `wam_silent_draws`: its pattern wants no miss, so their other promises are checked. 9202511 lost its check of the ellipses, but has next to no reports. **15330137 is still eased,** as a known bug with 0.6.0's figures. The known bug of 2000000152 may show in any of six disturbed runs. |
 | `tests/bench/gnss.cmake` | The same. | Stricter. Five draws that had no floor have one, and 900016221 is a known bug of silence. |
 | `tests/receivers/test_joined.py` | Every Mode A/C target of the survivor must come, and those must be over 90% of all. | As strict, or stricter. |
@@ -147,4 +147,6 @@ Other tests changed in the last hours:
 | `CloseAircraft.AnEmergencyIsShownThoughAWingman…`, 90f5b99a | **Restored,** with its 14 skies and their limits. The count over 280 skies stays as another test, with limits of 12 and 8, for 22 and 11. |
 | `Ramp.*`, d60f89ef and c03c3433 | A changed design. Each time is as exact as before. Two cases went with the pace that depended on room. |
 | `Joining.LoneTargetsKeepTheirIds…`, 59e29c63 | As strict. Its run is now a function, which two known bugs share. This reader made the change. |
-| `ACrew.*`, `Garbling.*`, `BothModes.*` | New cases. |
+| `AStarvedNation.*`, dec32119 | Stricter. Each of the 12 seeds keeps its world and limits, and must now show a ruling, in one of ten moments. |
+| `ThroughTheCluster.ReadingGoesOnThroughTheDeath…`, d15c0bc7 | As strict. It kills the node that is read first, since the one that it killed is no longer read. |
+| `ACrew.*`, `Garbling.*`, `BothModes.*`, `Border.*`, `Routing.*`, and those of `wam explain`, history and the console | New cases, or a new interface. |
