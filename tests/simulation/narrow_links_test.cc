@@ -67,18 +67,9 @@ TEST(AmpleLinks, AreNotTakenForFullByAFlappingNode) {
   for (int seed = 1; seed <= (kSeeksRareSeeds ? 20 : 1); ++seed) {
     EXPECT_LE(to_ms(wait_amid_flapping(seed)), to_ms(kLongestDelay)) << seed;
   }
-  EXPECT_LE(to_ms(wait_amid_flapping(51)), to_ms(kLongestDelay));
-  EXPECT_LE(to_ms(wait_amid_flapping(194)), to_ms(kLongestDelay));
-}
-
-// In about one run of 800. journal/bugs/flapping-node-took-links-for-full.md
-TEST(KnownBug, AFlappingNodeOnAmpleLinksCanStillHoldUpReceipts) {
-  Duration longest{};
-  for (int seed = 733; seed <= (kSeeksRareSeeds ? 2500 : 733) && longest <= kLongestDelay; ++seed) {
-    longest = wait_amid_flapping(seed);
-  }
-  if (kSeeksRareSeeds) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(kLongestDelay)), "longest");
+  // journal/bugs/flapping-node-took-links-for-full.md
+  for (const int seed : {51, 194, 733, 1050, 1078, 1189}) {
+    EXPECT_LE(to_ms(wait_amid_flapping(seed)), to_ms(kLongestDelay)) << seed;
   }
 }
 

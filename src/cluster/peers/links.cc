@@ -21,6 +21,7 @@ constexpr Duration kChokeIsRememberedFor = 2s;
 constexpr Duration kPeersLeaveWithin = 200ms;
 constexpr Duration kPeersReturnWithin = 1s;
 // What a link has held back during a break comes at once, and a full link's queue stands.
+// Only a later message shows that, since the link may have broken again.
 constexpr Duration kBurstEndsWithin = 100ms;
 
 }  // namespace
@@ -29,13 +30,17 @@ bool Links::Link::is_queued() const {
   return latest - std::ranges::min(least) > kLongestHarmlessQueue;
 }
 
+bool Links::Link::queue_has_stood() const {
+  return queued_since && latest_at - *queued_since >= kBurstEndsWithin;
+}
+
 void Links::on_news(NodeId from, std::uint64_t life, const LinkNews& news, std::uint64_t own_life,
                     SteadyTime now) {
   const Duration offset = now - news.sent;
   const auto [entry, is_new] = links_.try_emplace(from);
   Link& link = entry->second;
   if (is_new || link.life != life) {
-    link = {life, {offset, offset}, offset, now};
+    link = {life, {offset, offset}, offset, now, now};
   }
   if (now - link.span_began > kSpan) {
     link.span_began = now;
@@ -64,6 +69,7 @@ void Links::on_arrival(NodeId from, SteadyTime sent, SteadyTime now) {
     const Duration least = std::ranges::min(link->second.least);
     const Duration queue = std::min(now - sent - least, now - held_up_until_);
     link->second.latest = least + queue;
+    link->second.latest_at = now;
     if (queue > kLongestHarmlessQueue / 4) {
       loaded_until_ = now + kLoadedFor;
     }
@@ -124,8 +130,7 @@ void Links::review(std::span<const NodeId> in_reach, std::size_t others, SteadyT
   for (const auto& [sender, count] : queues) {
     const bool is_self = !links_.contains(sender);
     const bool needs_no_second =
-        is_self || (now >= reach_in_doubt_until_ &&
-                    now - links_.at(sender).queued_since.value_or(now) >= kBurstEndsWithin);
+        is_self || (now >= reach_in_doubt_until_ && links_.at(sender).queue_has_stood());
     const std::size_t receivers = needs_no_second ? in_reach.size() : others;
     if ((is_self || contains(in_reach, sender)) && count >= std::min<std::size_t>(2, receivers)) {
       choked_at_[sender] = now;

@@ -54,6 +54,7 @@ class Links {
     std::uint64_t life = 0;
     std::array<Duration, 2> least{};  // Offsets, in this span of time and the one before.
     Duration latest{};
+    SteadyTime latest_at;
     SteadyTime span_began;
     Duration round_trip{};
     std::vector<NodeId> queued_there;
@@ -61,6 +62,7 @@ class Links {
     std::optional<SteadyTime> queued_since;
 
     [[nodiscard]] bool is_queued() const;
+    [[nodiscard]] bool queue_has_stood() const;
   };
 
   void note_reach(std::size_t in_reach, SteadyTime now);

@@ -123,6 +123,8 @@ TEST(Links, OnePeersQueueCountsOnceTheReachHasSettled) {
   links.review(in_reach, 2, SteadyTime{} + 1h);
   EXPECT_FALSE(is_choked_at(2s));
   EXPECT_FALSE(is_choked_at(2020ms));
+  links.review(in_reach, 2, SteadyTime{} + 1h + 2150ms);  // Nor is it if the link breaks again.
+  EXPECT_FALSE(links.was_choked(2));
   EXPECT_TRUE(is_choked_at(2200ms));
 }
 
