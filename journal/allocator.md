@@ -43,3 +43,16 @@ Clusters of three ran side by side on a busy machine. Each figure is one run's l
 **Chosen:** two arenas, 15 s, and the last row. `wam solve` of `continent` on 16 threads waited about as often with two arenas as with one each (6,700 and 5,900 times), in the same CPU time, and took 1.04 GB for 1.46.
 Huge pages now saved 1 to 3% of a cluster's CPU at the peak. `wam solve` of `nation` took 78.6, 76.9 and 72.3 s with them, beside 81.1, 84.0 and 75.6, with a sixth of the page faults and 3% more memory.
 They stay off, since a wait for compaction is still untested.
+
+## At full size
+
+Ticks of 50 ms put 24 s between a voter's saves, which is longer than freed memory is kept, so each save gets some 100 MB anew. That seemed to explain some queues.
+Two centres of three 4-core machines ran `nation-attacked` (d07d8165, seed 63001) three times, with no fault. Each machine had each setting once. Cores are of node and etcd, from 35 to 90 s.
+
+| `MALLOC_CONF` | cores of each machine | mean | MB | page faults a second |
+|---|---|---|---|---|
+| none | 2.06, 2.12, 2.14, 1.96, 2.13, 1.93 | 2.06 | 1,201 | 3,100 to 4,400 |
+| `dirty_decay_ms:90000` | 2.08, 2.14, 2.07, 1.75, 2.25, 2.05 | 2.06 | 1,258 | 440 to 2,300 |
+| that and `thp:always` | 2.07, 1.93, 1.96, 1.69, 1.93, 1.87 | 1.91 | 1,293 | 30 to 220 |
+
+Keeping memory for longer gains nothing by itself. Huge pages gain 7%, and no fault waited for compaction, but the machines were minutes old and their page caches not full. So the default stands, and the manual names the setting.

@@ -52,6 +52,8 @@ Runs N and O show that map mended. Their ticks waited 570 to 650 ms in the ramp,
 In run R the ramp's oldest report was 777 ms. Hosts took 2.1 and 2.4 of the 4 cores from a near node in P and Q, so both centres were overloaded before the loss. In P one survivor computed in 0.89 core what took the other 1.59.
 **Run Q broke a promise:** six reports were up to 1,562 ms old, at the loss. The far centre's ticks then took 700 ms, and the feed changes centre 250 ms after the first falls behind. A centre's limit on age does not allow for that wait. This is a reading of the nodes' traces; the feed's was not kept.
 
+Three runs of d07d8165 on that map had no loss, and [compared settings of the heap](allocator.md#at-full-size). Their worst 5 s were 99.2, 99.4 and 99.5%, and their oldest reports 971, 744 and 933 ms. Hosts took over a core from some node in the first and the last.
+
 Export and replay were checked three times, and replay gave what was published. After run M export gave 376,947,395 receptions, of which the senders' last counts had 376,945,331 acknowledged. After the run of 29116c7c on six machines, export gave the 385,122,943 receptions that were sent. After run H it gave 350.7 million, where the senders' last counts had 333.4 million acknowledged; only the counts were compared.
 
 | the two survivors | seconds for a fixed loop on one thread | cores stolen by their hosts |
