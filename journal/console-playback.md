@@ -9,3 +9,10 @@ They go through the same table of aircraft as live ones, from an hour before. Wh
 earlier, and only for this release's recordings whose receptions are still kept. `wam explain` does that on any machine.
 
 A time with no ticks shows an empty map that says so. The nearest picture would hide an outage.
+
+## On a phone, and two small faults
+
+At a width of 390 pixels the box of layers covered the zoom buttons, and the banners left no map. Below 600 pixels the page now scrolls, and the layers and the legend lie under the map.
+A second click on *later* was lost, because the link went by the time that was shown, and not by the one asked for. The past drew no coverage and did not say why. `Console.playback` checks all three.
+
+Zooming the peak with coverage and beacon links once took 233 ms a frame at p95. That has been neither measured again nor changed.

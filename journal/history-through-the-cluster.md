@@ -40,8 +40,22 @@ for a link that delivered nothing, and began every reply at 8 kB. Its clock now 
 
 That is less than `nation` records. So a long pass now keeps two more reads of 4 MB on the way while it decodes.
 On separate machines 2 ms apart, with one node of six down, three readers at once then each exported the 1,009 million receptions of 240 s of `nation` in 160 to 225 s. An earlier check's 1,390 million had taken 22 minutes, on other machines.
-**Over 60 ms it gained nothing:** 377 million receptions took 213 s, which is 16 MB/s again. So something else is the limit there, perhaps the pacer. It is not traced.
-The age of reports while a command reads was **not measured**.
+**Over 60 ms it gained nothing:** 377 million receptions took 213 s, which is 16 MB/s again.
+
+**It was the order of the folders,** and neither the pacer nor too few requests. One node by itself gave 41 to 46 MB/s over 60 ms, which is what a send buffer of 4 MB allows.
+But beyond three nodes each holds a part of every tick, and the search for a block began with the folder that had the last one. So it went round, and read some packs of every node.
+Each skip threw away the 8 MB that were on their way, and then waited for a reply.
+Folders are now tried in one order, with those that have failed last, and nodes are listed by zone. The first few are read straight through. A skip keeps the reads that lie beyond it. The two were not measured apart.
+
+| 61 million receptions of `nation`, five nodes on one machine, a delay of 60 ms, single runs | before | after |
+|---|---|---|
+| `export --unsorted`, after 8 s of opening | 24.8 s | 12.3 s, or 5.0 million a second; `nation` has 4.2 |
+| bytes fetched, for an archive of 465 MB | over 1,180 MB | about 750 MB |
+| `archive`, with its opening | 36 s | 27 s |
+
+The nodes were idle, and it has **not been repeated on separate machines.** Ordering by zone has not been measured. Opening still asks the nodes in turn.
+
+**Live work.** At the peak on three nodes, `export --cluster` ran on the same four cores, niced, in every second spell of 9 s. Reports were 98 ms old at the median and 183 at p99 in those spells, and 96 and 181 in the others.
 
 ## `archive` and `explain`
 
@@ -59,9 +73,17 @@ CPU seconds of single runs on that recording, user and system.
 
 Keeping the buffer of copied packs from step to step gained nothing measurable.
 
-**Neither is within three times its floor,** and neither was measured on `nation`.
+**Neither is within three times its floor** there. On `nation` [both are, about](command-times.md#070-beside-060).
 
 ## What an overload put off
 
 `explain` said that no station had heard an aircraft whose receptions were saved 75 s later (`explain_says_nobody_heard_in_an_overload`: 9 and 10 of 20 answers, now 0, and all 20 name the overload).
 Searching further whenever a cut put anything off would miss what a gateway puts off by itself, and would not know when to stop. Agents number their receptions, so a gap in the numbers says just whether anything of that moment is outstanding.
+
+A deeper overload still went unnamed. Two voters shared a core with 4, 9 or 20 busy loops for 30 s, and 40 gaps of each recording were asked about. Of those 120 answers 40 named the overload, and now 119 do. The other is of the second before it began.
+
+| answer | cause | now |
+|---|---|---|
+| "not serving", 77 times | Ticks came over a second apart. The stop was also dated from the start of the period shown. | It adds "in an overload" if a cut put traffic off in the stop, up to the moment, or in the 3 s before it. What follows the moment does not count, since any stop is followed by a surge. Cuts are read for a minute on either side. |
+| "no station heard the aircraft", above a list of nine that had | Four stations were left, so the overload did not count, and the engine's word on another slot was given. | An overload that held any of its receptions back comes first, and the engine's reason below it. |
+| "the engine noted no missed report", twice | It notes none while traffic is put off, and knows nothing of a report that is withheld as overdue. | The same; and overdue ticks are a reason of their own. |

@@ -31,4 +31,16 @@ The 5% for each machine beyond three is from [the roofline](roofline.md)'s runs 
 ## A second comparison
 
 On three cores at `8441c0f9`, while the machine's load was about 100, `wam size` gave 0.82 cores for the peak, and the live nodes used 0.93. That is 12% low.
-For `dense-radio` it gave 2.2, and they used 1.5 to 1.65, but were held up half of the time and put traffic off, so that shows nothing. For `nation` it gave 7.4 at `6efb6e8f`, and no live run kept up. **The promise of 25% is still unshown for those two.**
+For `dense-radio` it gave 2.2, and they used 1.5 to 1.65, but were held up half of the time and put traffic off, so that shows nothing. For `nation` it gave 7.4 at `6efb6e8f`, and no live run kept up. That left the promise of 25% unshown for those two.
+
+## A third comparison
+
+At c8ff0246, on four cores, with a connection for each station. The live figure is the mean of four readings from 20 to 40 s, with nothing put off.
+
+| load | trial | `wam size` | live | error |
+|---|---|---|---|---|
+| `dense-radio`, sized for 1.04M/s; it had 0.99M | 106 of 220 stations | 1.86 cores, 558 MB | 1.75 cores, 449 MB | +6%, +24% |
+| the same, again | the same | 1.92 cores, 550 MB | 1.87 cores, 476 MB | +2%, +16% |
+| `nation`, 4.25M/s | 118 of 1,000 | five machines of 4 cores, which use 9.5 cores and 2.1 GB each; that is 9.1 cores for four | | |
+
+Four live nodes of `nation` took 7.3 cores and 1.0 GB at 9878b914, which is [another build and day](against-0.6.0.md). So there it errs high, by about a quarter in CPU and twofold in memory.
