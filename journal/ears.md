@@ -34,7 +34,7 @@ Ratios to the start, each after the row above.
 The limit on failed searches alone saved 6% on `nation`, and cost 72 plots a second, of which 54 were doubtful.
 
 One code on many aircraft, each sending ten times a second, in ns a reception, on different cores and at different times. **Where seven stations hear each, the mends made it worse than before.**
-Among more than three sources at an ear, a reply of under nine stations is never dropped at once. Every aircraft is still plotted, and the budget is not reached.
+Among more than three sources at an ear, a reply of under nine stations was never dropped at once. Every aircraft was still plotted. That is [mended](one-code.md).
 
 | stations | aircraft | heard by | old | before the mends | now, on a busier machine |
 |---|---|---|---|---|---|
