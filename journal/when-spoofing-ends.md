@@ -43,4 +43,17 @@ Asking that most of the blamed clocks be astray gave 98.4%. Widening only the tr
 
 **The large loads** were already within the target: the worst 5 s of `nation-attacked` was 99.4%, and of `quarter-attacked` 99.5%, on seed 7 with no cluster. They are now 99.6 and 99.8%, and on seeds 21 and 22 the second went from 99.7 and 99.1% to 99.8 and 99.2%.
 
-**What is left.** A track that the step has moved waits 1.5 s for its clocks to be checked, and a crowd right over the area loses a slot to that. Tracks cannot tell the correction from a new drag.
+## Tracks that are back on course
+
+**Problem.** `quarter-attacked`, seed 61001, has its corridor under the attack, and its worst 5 s was 97.95%. A log of each fix showed that the clocks were right again 0.4 s after the step.
+But one or two fixes before that had thrown each track by 100 to 500 m. It then waited 1.5 s, and up to 0.7 s more, since it also "left" the false course that it had had meanwhile.
+
+**Change.** A track keeps the course that it left. Once it is within 30 m and 30 m/s of that again, two independent things agree, and it waits no longer. A drag does not come back, so it is held as before. Without the test of velocity the result was the same.
+
+| | before | after |
+|---|---|---|
+| That map: updates missed from 49 to 52 s | 115 | at most 3 |
+| 500 drags under thin skies, from 901600000: delivered | 81.87% | 81.94% |
+| Their wrong reports | 0 | 0 |
+
+Both builds seem to have 106 in draw 901600314, where the scorer infers a shift of time that is not there. The change takes 40 bytes for each track.

@@ -31,12 +31,13 @@ class CourseWatch {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.older_, self.newer_, self.left_at_, self.has_just_left_);
+    return std::tie(self.older_, self.newer_, self.left_, self.left_at_, self.has_just_left_);
   }
 
  private:
   Course older_;
   Course newer_;
+  Course left_;  // What it kept to before the wait began.
   WallTime left_at_;
   bool has_just_left_ = false;
 };

@@ -56,6 +56,23 @@ TEST(CourseWatch, ATrackThatADragTakesOffItsCourseIsHeld) {
 
 TEST(CourseWatch, SoIsAModeAcTrack) { expect_none_far_off_before_a_drag_shows(false); }
 
+// As when a crowd shows a step of the clocks in a moment.
+TEST(CourseWatch, ATrackThatIsBackOnItsCourseWaitsNoLonger) {
+  for (Duration start = 15s; start < 16s; start += 100ms) {
+    const Flight thrown{.path = [start](double s) {
+      const bool is_off = s > to_seconds(start) && s < to_seconds(start + 300ms);
+      return Eigen::Vector3d(Flight{}.path(s) + Eigen::Vector3d{0, is_off ? 0.25 : 0, 0});
+    }};
+    const std::vector<Report> reports = reports_of(thrown, true, kLength);
+    EXPECT_GE(reports.size() + 1, reports_of({}, true, kLength).size());
+    WallTime last = kStart + 10s;
+    for (const Report& report : reports) {
+      EXPECT_LT(error_m(report, Flight{}), 50);
+      EXPECT_LT(report.time - std::exchange(last, report.time), 2s) << to_seconds(start);
+    }
+  }
+}
+
 TEST(CourseWatch, ASteepTurnCostsNoReport) {
   // 1 g at 150 m/s.
   const Flight turning{.path = [](double s) {
