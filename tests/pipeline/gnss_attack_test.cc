@@ -338,6 +338,58 @@ TEST(TimeSources, BeaconsThatTakeOverAfterAnAttackStateTheirError) {
   EXPECT_LT(most_ns, 300);
 }
 
+// The sites are all sound, and far-heard beacons time them until `attack`.
+void expect_no_site_moved(const Settings& attack, std::uint64_t seed) {
+  const Flight flight(Settings{{"network.area_km2", 216'000},
+                               {"network.stations", 120},
+                               {"network.airports", 7},
+                               {"traffic.mode_ac_share", 0},
+                               {"radio.fewest_hearing", 30},
+                               {"radio.most_hearing", 60},
+                               {"clocks.gnss_share", 1},
+                               {"clocks.declare", 1},
+                               {"faults_per_minute.link_stall", 54},
+                               {"faults_per_minute.backhaul_stall", 2},
+                               {"faults_per_minute.dropout", 2},
+                               {"faults_per_minute.clock_step", 0},
+                               {"faults_per_minute.reboot", 0}} |
+                          attack,
+                      seed, 34);
+  int upheavals = 0;
+  const auto has_moved_a_site = [&](const engine::Context& context) {
+    upheavals += is_in_upheaval(context) ? 1 : 0;
+    return std::ranges::any_of(flight.network.stations, [&](const Station& station) {
+      const engine::Sites& sites = context.sites();
+      const Ecef& used = sites[sites.index_of(station.id).value()].position_ecef_m;
+      return (used - to_ecef(station.position)).norm() > 50;
+    });
+  };
+  EXPECT_EQ(ticks_with(flight.ticks(), has_moved_a_site), 0);
+  EXPECT_GT(upheavals, 0);
+}
+
+// Those that step back would uphold each other as a camp of their beacon's cell.
+TEST(TimeSources, AStepOfSomeHearersOfABeaconMovesNoSite) {
+  expect_no_site_moved({{"traffic.aircraft", 60},
+                        {"interference.station_share", 0.15},
+                        {"interference.spoof_from_s", 10},
+                        {"interference.spoof_until_s", 20},
+                        {"interference.drag_ns_per_s", 100}},
+                       224);
+}
+
+// The cell follows those that are dragged, and leaves its sound hearers behind.
+TEST(TimeSources, NorDoesADragOfMostOfThem) {
+  expect_no_site_moved({{"traffic.aircraft", 400},
+                        {"interference.station_share", 0.4},
+                        {"interference.jam_from_s", 4},
+                        {"interference.jam_until_s", 10},
+                        {"interference.spoof_from_s", 10},
+                        {"interference.spoof_until_s", 30},
+                        {"interference.drag_ns_per_s", 100}},
+                       406);
+}
+
 // Reports fall due before any region can know of the step.
 TEST(TimeSources, FixesThatOneStepMovesDoNotBearEachOtherOut) {
   const Flight flight(all_gnss() | Settings{{"network.area_km2", 15'000},

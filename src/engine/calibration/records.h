@@ -49,6 +49,7 @@ struct StationRecord {
   WallTime named_at;                        // When it last had the source that `clock` names.
   float discord_ns2 = 0;  // By how much more its sources differ than their variances explain.
   GnssStatus gnss;
+  WallTime cell_dragged_at;  // When many hearers of one of its beacons were last spoofed.
   ClockWatch watch;
   Delivery delivery;
   std::optional<AdjustedClock> adjusted;  // Empty while nothing ties it to another station.
@@ -77,10 +78,10 @@ struct StationRecord {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.id, self.position, self.clock, self.measured, self.source,
-                    self.measured_otherwise, self.named_at, self.discord_ns2, self.gnss, self.watch,
-                    self.delivery, self.adjusted, self.beacon_noise_ns2, self.correction,
-                    self.sampled_at, self.steady_since, self.unsettled_at, self.contradicted_since,
-                    self.doubts_sender);
+                    self.measured_otherwise, self.named_at, self.discord_ns2, self.gnss,
+                    self.cell_dragged_at, self.watch, self.delivery, self.adjusted,
+                    self.beacon_noise_ns2, self.correction, self.sampled_at, self.steady_since,
+                    self.unsettled_at, self.contradicted_since, self.doubts_sender);
   }
 };
 
