@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/scratch_folder.h"
+#include "base/serial.h"
 #include "engine/calibration/context.h"
 #include "explain/plot_gate.h"
 #include "feed/report_json.h"
@@ -31,6 +32,8 @@ reboot = 0
 struct Flown : sim::Tally {
   std::set<StationId> named;      // At any time, for their survey or their timing.
   std::set<StationId> explained;  // Those whose Mode A/C stamps `wam explain` would blame.
+  sim::Tally from_start;
+  std::size_t regions = 0;  // Of the fit.
 };
 
 void add_doubted_stamps(const TickResult& result, explain::PlotGate& gate,
@@ -48,7 +51,8 @@ void add_doubted_stamps(const TickResult& result, explain::PlotGate& gate,
 }
 
 Flown fly(const std::string& scenario, std::uint64_t seed, double seconds, bool explains = false,
-          const std::function<void(Reception&)>& alter = {}) {
+          const std::function<void(Reception&)>& alter = {},
+          const std::function<void(Network&)>& edit = {}) {
   const ScratchFolder folder;
   const sim::World world(sim::parse_scenario(scenario, "test"), seed, seconds);
   const WallTime start{world.default_start_ns()};
@@ -59,13 +63,17 @@ Flown fly(const std::string& scenario, std::uint64_t seed, double seconds, bool 
       files.append(slice);
     }
   }
-  const auto network = std::make_shared<const Network>(world.network());
+  const auto network = std::make_shared<Network>(world.network());
+  if (edit) {
+    edit(*network);
+  }
   FileTicks ticks(folder.path() / "receptions.csv");
   sim::Feed feed(*network);
   std::set<StationId> named;
   std::set<StationId> explained;
   explain::PlotGate gate;
-  Pipeline().run(
+  Pipeline pipeline;
+  pipeline.run(
       [&] {
         auto tick = ticks.next();
         if (tick && alter) {
@@ -94,9 +102,16 @@ Flown fly(const std::string& scenario, std::uint64_t seed, double seconds, bool 
         }
       },
       2);
-  return {sim::score(sim::read_truth(folder.path(), *network), feed, {network->airports, {}})
-              .classes[sim::kOverall],
-          named, explained};
+  const sim::Truth truth = sim::read_truth(folder.path(), *network);
+  const auto score = [&](bool from_start) {
+    return sim::score(truth, feed, {network->airports, {}}, {.from_start = from_start})
+        .classes[sim::kOverall];
+  };
+  Checkpoint last;
+  pipeline.save(last);
+  // Each region's findings are saved apart from the rest.
+  const std::size_t parts = serial::decode<std::vector<SharedBytes>>(last.calibrator)->size();
+  return {score(false), named, explained, score(true), parts - 1};
 }
 
 std::string small_map_with(int aircraft, std::string_view special) {
@@ -140,6 +155,13 @@ level_stamp = 2
 
 // A thin sky has them fitted often, and each fit is a chance to slip.
 TEST(Learning, TheFitsRegionsDoNotDriftApart) {
+  // A compact network would be one region. This station hears nothing, and only widens it.
+  const auto add_a_far_station = [](Network& network) {
+    Station far = network.stations.back();
+    ++far.id;
+    far.position.lat_deg += far.position.lat_deg > 0 ? -15 : 15;
+    network.stations.push_back(far);
+  };
   const Flown tally = fly(R"(
 network.hubs = 3
 traffic.aircraft = 60
@@ -148,13 +170,13 @@ beacons.per_station = 1
 beacons.fewest_per_s = 1
 beacons.most_per_s = 1
 )",
-                          6, 60);
+                          6, 60, false, {}, add_a_far_station);
+  EXPECT_EQ(tally.regions, 3U);
   EXPECT_GT(tally.five_stations.total().value(), 0.995);
   EXPECT_LT(tally.horizontal_m.quantile(0.95), 20);
   EXPECT_GT(tally.in_ellipse.value(), 0.94);
 }
 
-// The network above is compact enough to be one region. This has four.
 TEST(Learning, NorDoThoseOfALargerNetwork) {
   const Flown tally = fly(R"(
 network.area_km2 = 600000
@@ -167,6 +189,7 @@ beacons.fewest_per_s = 1
 beacons.most_per_s = 1
 )",
                           6, 60);
+  EXPECT_EQ(tally.regions, 4U);
   EXPECT_GT(tally.five_stations.total().value(), 0.995);
   EXPECT_LT(tally.horizontal_m.quantile(0.95), 25);
   EXPECT_GT(tally.in_ellipse.value(), 0.94);
