@@ -1,6 +1,6 @@
-# Emergencies that came later than in 0.6.0
+# Emergencies and codes that came later than in 0.6.0
 
-Both faults below were in 0.6.0 too. This release's changes only drew other cases of them.
+The rules behind these were in 0.6.0 too. Other changes to the engine drew other cases of them.
 
 ## A Mode S aircraft's emergency in Mode A
 
@@ -32,3 +32,27 @@ In 1,400 skies, 20 to 150 m apart:
 
 The 14 skies were the ones traced, and now pass with their old limits. One sky in twenty would still fail them, so a change in the plots can break that test again.
 I did not trace the rest. A wingman's lone Mode C reply at the same level cannot be told by its code.
+
+## Codes that fragments withheld
+
+**Problem.** In dense radio, up to 4.8 points fewer Mode A/C reports had a squawk or an altitude than in 0.6.0. A temporary log gave the rule that withheld each code, and was laid beside the truth.
+On `rare-aircraft`, seed 7, signs of a wingman withheld 2,313 squawks and 1,629 altitudes. Nine of them were wrong, and nine in ten had no aircraft within 300 m.
+
+Those signs were *fragments*. Of 40 stations, five to eight read a reply alike with another aircraft's pulses, and their lane makes a plot of that code. A track took it for a clean reading: a sum with a wingman, a step and a step back, or a stranger's squawk.
+One such 7700 was published for an aircraft on 7000. The rules were in 0.6.0 too. I did not find why they fired more often since.
+
+**Choice.** In thick clutter, a plot that its lane is not certain of shows no wingman and no emergency, while a part of its code has been read four times as often. The code filter still gets it.
+
+| Mode A/C reports after 10 s, seed 7, % | `dense-radio`: a squawk | an altitude | `rare-aircraft`: a squawk | an altitude |
+|---|---|---|---|---|
+| 0.6.0 | 83.8 | 81.0 | 76.8 | 78.4 |
+| before | 80.4 | 78.0 | 74.5 | 77.0 |
+| while a part has been read at all | 83.9 | 83.1 | 82.4 | 84.9 |
+| that, and a search's replies too | 84.3 | 83.2 | 82.8 | 85.4 |
+| plots, while a part is twice as common | 83.7 | 82.3 | 82.2 | 84.1 |
+| **four times** | 83.4 | 81.9 | 81.6 | 83.7 |
+
+The first form gave two wrong squawks, for a pair 25 m apart in dense radio. The last gave no wrong code in that world, nor in ten new ones of 50 s with 120 aircraft in formation and 57,000 Mode A/C reports.
+There it gives 6% more squawks and 7% more altitudes in dense radio, and under 1% where 7 to 14 stations hear. The rule for emergencies came after those runs.
+
+What remains on `rare-aircraft`: 6% of altitudes are not safe to 200 ft, 4% of squawks have a sum that came at nine stations or often, and 3% each are under 0.998 or on probation.

@@ -43,6 +43,7 @@ struct CodeReading {
   std::uint8_t intact = 0;    // Receptions with no other pulse.
   std::uint8_t variants = 1;  // Different codes among them.
   bool ident = false;         // Most have the ident pulse.
+  bool is_fragment = false;   // Many more stations may have heard the reply, with other codes.
   TimingSays timing = TimingSays::kNothing;
   float garbling_chance = 0;  // That all of them gained the same pulses.
   Code all_but_one = 0;       // The pulses that just one reception lacks.

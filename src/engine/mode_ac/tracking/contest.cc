@@ -413,9 +413,9 @@ Asides Contest::asides(const std::optional<Decision>& decision) const {
     if (const CodeReading reading = detection_->reading(detection_->all_grouped());
         reading.intact >= kFewestArrivals) {
       const bool one_level = std::abs(sender.norm() - entry.expected.norm()) < Aside::kMergingM;
-      asides.push_back(
-          {entry.sender.row,
-           {reading.code, reading.intact, one_level && entry.apart_m2 < square(kPassingM)}});
+      asides.push_back({entry.sender.row,
+                        {reading.code, reading.intact,
+                         one_level && entry.apart_m2 < square(kPassingM), reading.is_fragment}});
     }
   }
   return asides;

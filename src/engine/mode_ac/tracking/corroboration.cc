@@ -30,6 +30,9 @@ constexpr std::int32_t kStepsBetweenLevels = 10;
 // A lane needs so many to believe a code.
 constexpr int kCleanStations = 5;
 
+// A code that is read so many times as often as another makes that one an accident.
+constexpr double kOutweighing = 4;
+
 float faded_over(Duration age) {
   constexpr double kFadesInS = 10;
   return static_cast<float>(maths::exp(-std::clamp(to_seconds(age) / kFadesInS, 0.0, 100.0)));
@@ -85,7 +88,6 @@ void Corroboration::note(const CodeReading& reading, WallTime time, bool stands_
   if (reading.intact == 0) {
     return;
   }
-  note_emergency(reading.code, reading.intact, time);
   auto* read = std::ranges::find(read_, reading.code, &Read::code);
   if (read == read_.end()) {
     read = std::ranges::min_element(read_, {}, [&](const Read& one) {
@@ -110,6 +112,10 @@ void Corroboration::note(const CodeReading& reading, WallTime time, bool stands_
     read->disputed =
         read->disputed || (is_part_of(read->code, other.code) && !gillham_altitude_ft(other.code));
   }
+  if (reading.is_fragment && is_garbled_copy(reading.code, read->receptions, time)) {
+    return;
+  }
+  note_emergency(reading.code, reading.intact, time);
   if (reading.legible()) {
     note_level(reading.code, true, time, own);
   }
@@ -119,6 +125,14 @@ void Corroboration::note(const CodeReading& reading, WallTime time, bool stands_
   if (reading.intact >= kCleanStations && reading.variants == 1) {
     note_clean(reading, time, own, *read);
   }
+}
+
+// An aircraft kilometres away can add the same pulses at a few stations, now and then. A wingman
+// adds them to most replies.
+bool Corroboration::is_garbled_copy(Code code, double receptions, WallTime now) const {
+  return std::ranges::any_of(read_, [&](const Read& own) {
+    return is_part_of(code, own.code) && own.receptions_at(now) >= kOutweighing * receptions;
+  });
 }
 
 void Corroboration::note_clean(const CodeReading& reading, WallTime time, const OwnCodes& own,
@@ -206,7 +220,9 @@ void Corroboration::note_pulses(std::span<const Code> receptions, WallTime time,
 }
 
 void Corroboration::note(const Aside& reply, WallTime time, const OwnCodes& own) {
-  if (reply.code == 0 || is_own_level(reply.code, own)) {
+  if (reply.code == 0 || is_own_level(reply.code, own) ||
+      (reply.is_fragment &&
+       is_garbled_copy(reply.code, static_cast<double>(reply.stations), time))) {
     return;
   }
   if (!reply.has_a_target || (reply.code == emergency_ && lives_on_its_sum(time, own))) {
@@ -401,8 +417,6 @@ bool Corroboration::has_wingman(Code squawk, WallTime now) const {
 }
 
 bool Corroboration::has_rival(Code squawk, WallTime now) const {
-  constexpr double kOutweighing = 4;
-
   // In a crowd, some stranger's reception with a common squawk now and then fits a reply. The true
   // squawk, if it holds those pulses, then passes for that one garbled.
   const auto* const read = std::ranges::find(read_, squawk, &Read::code);

@@ -35,6 +35,7 @@ struct Aside {
   Code code = 0;
   std::size_t stations = 0;   // That read it so.
   bool at_its_place = false;  // The track might pass to the sender.
+  bool is_fragment = false;   // As in CodeReading.
   bool has_a_target = false;  // Another aircraft, which is shown, was given it.
 };
 
@@ -115,6 +116,8 @@ class Corroboration {
 
   // Whether the codes show a second aircraft at its place.
   [[nodiscard]] bool has_wingman(Code squawk, WallTime now) const;
+  // Of a fragment, whose code has lately had so many `receptions`.
+  [[nodiscard]] bool is_garbled_copy(Code code, double receptions, WallTime now) const;
   [[nodiscard]] bool needs_the_emergency(Code sum, WallTime now) const;
   // Whether most of its Mode A replies are the emergency's sum with a wingman's squawk.
   [[nodiscard]] bool lives_on_its_sum(WallTime now, const OwnCodes& own) const;

@@ -57,6 +57,40 @@ TEST(CorroborationTest, ACommonSquawkThatStrayReceptionsBringGivesWayToTheCodeTh
   EXPECT_TRUE(codes.has_rival(kCommon, kStart + 12s));
 }
 
+Corroboration after_ten_clean_replies(Code code, const OwnCodes& own) {
+  Corroboration codes;
+  for (Duration since = 0s; since < 10s; since += 1s) {
+    codes.note({.code = code, .intact = 12}, kStart + since, true, own);
+  }
+  return codes;
+}
+
+TEST(CorroborationTest, FragmentsWithMorePulsesShowAWingmanOnlyIfTheyKeepComing) {
+  constexpr OwnCodes kOwn{07000};
+  const CodeReading fragment{.code = 07700, .intact = 5, .is_fragment = true};
+  Corroboration codes = after_ten_clean_replies(07000, kOwn);
+  codes.note(fragment, kStart + 10s, true, kOwn);
+  codes.note(fragment, kStart + 11s, true, kOwn);
+  EXPECT_FALSE(codes.has_rival(07000, kStart + 11s));
+  EXPECT_EQ(codes.emergency(kStart + 11s, kOwn), std::nullopt);
+  for (Duration since = 12s; since <= 15s; since += 1s) {
+    codes.note(fragment, kStart + since, true, kOwn);
+  }
+  EXPECT_TRUE(codes.has_rival(07000, kStart + 15s));
+  EXPECT_EQ(codes.emergency(kStart + 15s, kOwn), 07700);
+}
+
+TEST(CorroborationTest, AFragmentOfItsOwnAltitudeIsNoStrangersSquawk) {
+  const OwnCodes own{kSquawk, gillham_code(8000)};
+  for (const bool is_fragment : {false, true}) {
+    Corroboration codes = after_ten_clean_replies(own.altitude.value(), own);
+    codes.note({.code = kSquawk, .intact = 12}, kStart + 10s, true, own);
+    codes.note(Aside{static_cast<Code>(own.altitude.value() | 01101), 5, true, is_fragment},
+               kStart + 10s, own);
+    EXPECT_EQ(codes.has_rival(kSquawk, kStart + 10s), !is_fragment);
+  }
+}
+
 TEST(CorroborationTest, BesideAWingmanAnEmergencyStandsOnlyInThePassThatReadIt) {
   const OwnCodes own{07700, gillham_code(7000)};
   Corroboration codes;

@@ -22,7 +22,10 @@ Group Detection::group(MemberMask members) const {
 
 CodeReading Detection::reading(MemberMask members) const {
   const Group heard = group(members);
-  return read_code({heard.data(), heard.size()}, clutter.per_s);
+  CodeReading reading = read_code({heard.data(), heard.size()}, clutter.per_s);
+  reading.is_fragment =
+      clutter.per_s >= Clutter::kThickPerS && plot != nullptr && plot->trust != Trust::kCertain;
+  return reading;
 }
 
 Cues Detection::cues_at(const Ecef& about, const Context& context) const {
