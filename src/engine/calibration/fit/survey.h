@@ -1,4 +1,4 @@
-// Where many sites of a large region are off their surveys, all are, as when they were read off a
+// Where many sites of a region are off their surveys, all are, as when they were read off a
 // map. That is no fault of any one. Their places are then fitted together, with one spread that is
 // learned too, and the search for faults starts from there.
 #pragma once
