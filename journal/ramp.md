@@ -82,3 +82,40 @@ So being whole by 4.5 s wins back nearly all that the ramp cost, and nothing bef
 
 The change shifted the seeds of `AThirdCopyShortOfCores`, and one had 1.64 s of silence. So had one of 30 new seeds. The lagging node had just begun a job of eight old ticks, and its rescue waited behind that.
 Letting go of every unit that is 1 s behind made it worse: 6 of 36. A job now ends at 40 ms of work, and the longest silence of the 36 is 0.96 s.
+
+## The burst was a wait for stations
+
+On separate machines, ticks still waited over 500 ms from 3 to 4.5 s, with half of the traffic. That gave nearly all reports over 750 ms old. The plan was a more careful ramp.
+But the engine alone, thinned in the same way, had no such burst. The difference was that a cluster runs for a while before its stations come.
+
+[The garbling meter](choosing-leftovers.md) counted that silence as time. So it took a nation for a quiet network, and pooled every station's leftovers until its counts had caught up. It now counts time only as far as the stations were heard in it.
+
+One copy of the engine on `nation-attacked`, seed 7, one run each. All but the first follow 8 s of empty ticks. Cores are of the dearest half second.
+
+| meter | whole at | tiles, cores | lanes and tiles | worst 5 s from 10 to 16 s, %: all, Mode A/C |
+|---|---|---|---|---|
+| old, with no wait for stations | 4.5 s | 0.8 | 1.6 | 99.61, 95.4 |
+| old | 4.5 s | **2.7** | 3.4 | 99.55, 94.9 |
+| old | 7 s | **3.5** | 3.9 | 99.51, 94.4 |
+| new | 4.5 s | 0.8 | 1.4 | 99.63, 95.6 |
+| new (kept) | 6 s | 0.7 | 1.2 | 99.63, 95.8 |
+| new | 7 s | 0.7 | 1.2 | 99.53, 94.6 |
+
+So a slower ramp alone would have made it worse. The costed simulation could not have shown it, since its costs were measured with no such wait.
+
+- **A step that followed an empty tick got one thread,** since threads went by the last step's work, and thinned ticks are full and empty by turns. One such step took 410 ms. They now go by a peak that halves with each step. This was not measured by itself.
+- **The ramp has one pace again,** 25 points a second. I first lowered the further rise for room to 7 points, but under a point a tick is lost to rounding. The rule for overload alone now holds the share lower.
+
+One real node at full size on three cores, one run each:
+
+| | longest wait in the ramp, ms | oldest report | worst 5 s, % |
+|---|---|---|---|
+| before | 1,578 | 1,169, with whole ticks shed | 98.3 |
+| the meter and the threads | 295 | 633 | 99.2 |
+| whole at 5.9 s too, with slightly cheaper tiles; two runs, by the feed | 123; 100 | 478; 478 | 99.3; 99.0 |
+
+## What still happens on separate machines
+
+The ramp is meant to save what it leaves out. In all six traces that I read, of five runs, most gateways did not. The stations' first uploads come late and then at twice the rate, and from about 0.7 s gateways seal only what thinning agents would send.
+Three of the traces show links taken for full just then. For the others I suspect one sender's choke. Thinning lasts as long as any traffic is put off.
+So 4 to 5 s of traffic come as backlog from 8 s on, and a cluster that sheds its surplus throughout never drains it. I left that, since saving it all would load the ramp's dearest seconds, which only separate machines could judge.

@@ -16,8 +16,11 @@ At first the rule had no limit in time. An independent tester (a model) showed w
 
 **Cost.** Links that fill just as two nodes lose each other are noticed later, which can add a few tenths of a second of silence.
 
-**What remains.** That one seed, which is not traced (`KnownBug.AFlappingNodeOnAmpleLinksCanStillHoldUpReceipts`). With the first form of the rule, 1 of 300 runs of the seeded runs' own flaps had a wait of 4.3 s, where 29 had.
+**What remained.** That one seed. With the first form of the rule, 1 of 300 runs of the seeded runs' own flaps had a wait of 4.3 s, where 29 had.
 
 **Seed 194, which waited 5 s.** The flapping node had heard only one peer for over 200 ms, and then got that peer's held-back messages in one burst. For 10 ms the peer counted as choked, which is remembered for 2 s, and the gateway closed at its next slow block.
 Twelve receptions were put off, and their agent waits seconds before it sends backlog. A node's own word now counts only once the queue has stood for 100 ms.
-Of about 800 further seeds one, 733, still waits 4.6 s. It is not traced, and is now the known bug's seed.
+Of about 800 further seeds one, 733, still waited 4.6 s.
+
+**The last seeds.** Other changes moved 733, and seeds 1050, 1078 and 1189 then waited 3.3 to 5.6 s. In all three the link broke again just after its burst. The last message's wait stayed on record, and so the queue seemed to have stood for 100 ms.
+Only a message that comes 100 ms later now shows that. Seeds 743 to 1742 had those three, and now have none. That would happen by chance once in 20, but the three that were traced no longer fail. The known bug's test is gone, and its seeds are passing cases.

@@ -33,3 +33,5 @@ Links over about 0.65 s late serve no report under strain, which now begins soon
 The limit is a forecast, so [a deep enough overload is still late](deep-overload.md).
 
 [Stations that return together](stations-return-together.md) were a cause of their own.
+
+At 56 ms the margin is nil. `flapping_site_gives_late_reports` has failed by 11 ms, and at ce06b92d its one run passed by 7, with no change that was meant for it. Keeping more in hand would take more reports from the late links at all times.
