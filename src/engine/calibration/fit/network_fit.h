@@ -44,10 +44,6 @@ class NetworkFit {
   [[nodiscard]] const std::shared_ptr<const HeightMap>& heights() const { return heights_; }
   [[nodiscard]] Air air() const { return air_of(air_); }
   [[nodiscard]] const NoiseBySignal& noise_by_signal() const { return noise_; }
-  [[nodiscard]] bool believes_mode_ac(WallTime now) const {
-    return std::ranges::all_of(
-        regions_, [&](const Region& region) { return now >= region.findings->mode_ac_from; });
-  }
 
   // Each region's findings are saved apart from the fields.
   void save_findings(std::vector<SharedBytes>& parts) const;
