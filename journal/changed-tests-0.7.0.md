@@ -126,7 +126,7 @@ Earlier testers made the changes to the checker. **No limit, timing, workload or
 | `tests/simulation/overload_test.cc` | Two known bugs became passing tests. | Stricter. **Restored:** the fivefold overload's limit of 2.5 s is on the true silence, and all 40 seeds pass. |
 | `tests/simulation/service.cc`, `service.h` | A tick that a ruling emptied ends no silence. | Stricter. Only the known bug of a nation with a third of its cores keeps the old measure. Its true silence lasts to the end of the stretch, so nothing can cap it. |
 | `tests/simulation/moving_test.cc` | A lag of 32 ticks, beside that of 4. | Stricter. The old case is again as it was in 0.6.0. |
-| `tests/simulation/narrow_links_test.cc` | Seeds 51 and 194 pass. Two known bugs seek their seeds. | Stricter. The return of the stations keeps its seeds and both limits. |
+| `tests/simulation/narrow_links_test.cc` | The flapping node's known bug is gone, and its six seeds pass at the same limit. A new known bug seeks its seed. | Stricter. The return of the stations keeps its seeds and both limits. |
 | `tests/simulation/simulation_test.cc` | The known needless leap is sought with 0 to 12 idle stations. | As other known bugs are. It is not mended. |
 | `tests/simulation/put_back_test.cc` | The lost history's promise is a function, which a known bug shares. | As strict: the same seeds, limit and checks. This reader made the change. |
 | `tests/simulation/audit.cc` | The reference run takes the new sample, and each cut's late tiles. | As strict. It still has only the cuts and the blocks. |
@@ -149,4 +149,7 @@ Other tests changed in the last hours:
 | `Joining.LoneTargetsKeepTheirIds…`, 59e29c63 | As strict. Its run is now a function, which two known bugs share. This reader made the change. |
 | `AStarvedNation.*`, dec32119 | Stricter. Each of the 12 seeds keeps its world and limits, and must now show a ruling, in one of ten moments. |
 | `ThroughTheCluster.ReadingGoesOnThroughTheDeath…`, d15c0bc7 | As strict. It kills the node that is read first, since the one that it killed is no longer read. |
-| `ACrew.*`, `Garbling.*`, `BothModes.*`, `Border.*`, `Routing.*`, and those of `wam explain`, history and the console | New cases, or a new interface. |
+| `LargeNetwork.StationsThatReturnCost…`, d07d8165 | It failed, and was replaced. **Stricter on loss, and looser on delay.** Reports are counted by their own times and none may be missing, where one might. They may be published up to 1.5 s later, which is the promise. |
+| `Learning.TheFitsRegionsDoNotDriftApart`, 8b7a79dc | **Restored.** It has three regions again, checks that, and keeps its limits. |
+| `KnownBug.RoughSurveysOfNoisyStations…` | Seed 62014 is a passing test, with 96%. The bug stays, with 86% at seed 71005. |
+| `Scans.*`, `ACrew.*`, `Garbling.*`, `BothModes.*`, `Border.*`, `Routing.*`, and those of `wam explain`, history and the console | New cases, or a new interface. |
