@@ -32,9 +32,6 @@ if(NOT WAM_SANITIZE AND NOT WAM_SANITIZE_THREADS)
   wam_figure_test(KnownBug.RoughSurveysOfNoisyStationsGiveEllipsesThatAreTooSmall
                   "in the ellipse: [78][0-9][.]"
                   ellipses.py rough-and-noisy.toml --seed 71005 --seconds 100)
-  # 0.6.0 has 10 here.
-  wam_figure_test(KnownBug.AColdStartInDenseRadioCanGiveWrongReports
-                  ": ([1-9]|[1-3][0-9]) wrong reports" wrong_reports.py dense-radio --seed 105 --seconds 8)
   wam_figure_test(KnownBug.NeighboursThatStampAtRandomCanSpoilReports ": [1-9][0-9]? wrong reports"
                   wrong_reports.py neighbours-scatter.toml --seed 71102 --seeds 20)
 endif()

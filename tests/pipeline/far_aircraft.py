@@ -16,7 +16,7 @@ import harness
 from thin_worlds import EIGHT_STATIONS, TWENTY_STATIONS
 
 SEEDS = (1, 4, 5, 6, 7)
-KNOWN_BUG_SEEDS = (2, 3, 8)
+KNOWN_BUG_SEEDS = (3, 8, 14)
 START_S = 10  # Any start may be degraded for so long.
 
 

@@ -195,6 +195,22 @@ beacons.most_per_s = 1
   EXPECT_GT(tally.in_ellipse.value(), 0.94);
 }
 
+// For half a second, 34 stations hang on one path that has only just found its clock.
+TEST(Learning, TheFirstFitTakesNoGuessedRateForBiases) {
+  const Flown tally = fly(R"(
+radio.fewest_hearing = 30
+radio.most_hearing = 60
+radio.mode_s_per_s = 4
+radio.mode_ac_per_s = 9.4
+radio.classic_radar_share = 1
+corridor.aircraft = 400
+corridor.mode_ac_share = 0.25
+)",
+                          105, 4);
+  EXPECT_GT(tally.from_start.five_stations.total().value(), 0.5);
+  EXPECT_EQ(tally.from_start.inaccurate.value(), 0);
+}
+
 TEST(Learning, SitesThatWereReadOffAMapGiveSharpReportsWithHonestEllipses) {
   const Flown tally = fly(R"(
 network.area_km2 = 180000

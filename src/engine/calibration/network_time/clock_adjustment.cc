@@ -185,6 +185,20 @@ void ClockAdjustment::read(const Records& records, NetworkTime now) {
   }
 }
 
+// A new filter's rate is a guess. If cells hung on that alone, the fit would take its error for the
+// biases of all of their stations. They stay apart instead, and aircraft tie them.
+void ClockAdjustment::drop_vague_readings() {
+  constexpr double kVaguestTieNs = 250;
+  for (Hearer& hearer : hearers_) {
+    const double most_ns2 =
+        std::max(std::ranges::min(hearer.readings, {}, &Reading::filter_ns2).filter_ns2,
+                 square(kVaguestTieNs));
+    const auto vague = std::ranges::remove_if(
+        hearer.readings, [&](const Reading& reading) { return reading.filter_ns2 > most_ns2; });
+    hearer.readings = hearer.readings.first(hearer.readings.size() - vague.size());
+  }
+}
+
 void ClockAdjustment::collect_bridges(std::size_t beacon_count) {
   bridges_.clear();
   edges_.clear();
@@ -414,6 +428,7 @@ const std::vector<Island>& ClockAdjustment::adjust(Records& records, WallTime ti
   collect_hearers(records, tick_time);
   weigh_cells(records);
   read(records, now);
+  drop_vague_readings();
   collect_bridges(records.beacons.size());
   drop_foreign_readings();
   find_seconders();

@@ -61,6 +61,7 @@ class ClockAdjustment {
   void collect_hearers(const Records& records, WallTime tick_time);
   void weigh_cells(const Records& records);
   void read(const Records& records, NetworkTime now);
+  void drop_vague_readings();
   void collect_bridges(std::size_t beacon_count);
   void drop_foreign_readings();
   void find_seconders();
