@@ -59,3 +59,28 @@ Offsets that are fitted one by one take up a drift of the aircraft. And in 18400
 So a story with any other fault of a station is told again without the Mode A/C replies. They are kept for the next fit, which may know better. Two offsets end their use for a day.
 
 **What it costs.** Some draws with a second make lose: 18500024 went from 79 to 27%, and 4090000032 from 48 to 30%. Under a thin sky with a faulty station, each fit searches twice.
+
+## A make as one fault
+
+The stations of one make share a value. Offsets that take up a drift of the aircraft differ with their directions. So the search still fits them one by one, and they stand if they agree within 30 m. The day's bar is gone: it rested on the first few replies.
+
+Each cell gives the share delivered, and the wrong reports. Three quarters of the `--focus mode-ac --built makes` draws also have a misplaced beacon. The others are really built thin skies with a second make.
+
+| | 90 focused | 130 more | 150 really built | 400 more |
+|---|---|---|---|---|
+| Before | 21.7%; 0 | 22.6%; 31 | 62.3%; 0 | 45.7%; 25 |
+| No bar | 22.2%; 0 | | | |
+| Offsets that agree stand, and the bar stays | 32.4%; 0 | 29.9%; 34 | 64.7%; 0 | |
+| Both | 37.6%; 0 | 35.7%; 16 | 66.4%; 5 | 54.3%; 57 |
+| And fresh starts use offsets in place of delays | 38.0%; 0 | | | |
+| **Both, unless the story also moves a beacon** | | 30.3%; 27 | 65.1%; 0 | 51.5%; 38 |
+
+The last row was run only on the draws whose results "Both" had changed, and was chosen after the wrong reports of "Both" were seen. In 4096005237 a beacon's move stood in for the rest of the make, and 19 reports were wrong.
+
+**What is worse.** Four of those 680 draws have wrong reports, for five before, but they have 65 for 56. 4096006002 has 38 for 24, and 154 for 140 in six disturbed runs. CPU was not timed; such a network's fits may now search twice for as long as its sky is thin.
+
+**Open.** All four have a second make and a misplaced beacon. 0.6.0 delivers nothing in any of them, and has 13 wrong reports in two. The fit weighs one fault beside its story, and never a pair of offsets, so it settles on a false one.
+The gate doubts a third to nine tenths of such a track's fixes, and the wrong reports are among the rest. Withholding a track once a twentieth of its fixes are doubted left 7 of 66 wrong reports in five such draws. But it cost 8.6 points of Mode A/C on 110 ordinary ones, and was not kept.
+`KnownBug.ASecondMakeAndAMisplacedBeaconCanSpoil…` has two of them.
+
+Of the draws that had lost, 18500024 now delivers 65%, for 0.6.0's 74%, and 4090000032 86%, for its 7%.

@@ -54,9 +54,68 @@ Of 43 draws with shared sites, an airfield or a town, and one make, 10 lost over
 
 | cause | example | state |
 |---|---|---|
-| Beyond 100 stations the calibrator gets only a sample of Mode A/C. | 4090000129, which lost 41 points; 4090000077, with 102 receivers | The first now loses 11. The second still loses 95. Counting sites for the sample would not help a town. |
+| Beyond 100 stations the calibrator gets only a sample of Mode A/C. | 4090000129, which lost 41 points; 4090000077, with 102 receivers | They now lose 6 and 11, since [a quiet station gives all of it](#the-cliff-at-100-stations). |
 | A solve at a loose height swings beside an airfield's sensors. | 4090000061, 5 points | Open; see below. |
 | The fit keeps one reply of each place, with 16 stations, so most of an airfield stays untested. | 4090000066, 10 points | Open; see below. |
+
+Draw 3084000010 delivers 52% with its added receivers, and 99.9% without. Four `gnss` receivers of one site share an echo of 590 m. The fit finds it within 4 s either way.
+But with the four, most stations lose their replies in the fit at 7 s and again at 114 s, as after an upheaval of GNSS, and at 20 s the echo is taken for an onset. Why was not traced. `KnownBug.AddedReceiversCanCost…` has it.
+
+### The cliff at 100 stations
+
+Beyond 100 stations the calibrator got one altitude code in eight, and no squawk. So no reply had a sure altitude, and most of the time there was none.
+
+| option | |
+|---|---|
+| Count sites, or cells of ground | Not built. It only moves the cliff, and a town's receivers cost as much as any. |
+| All of Mode A/C in one period of two, four or more | Not built. Every node would get the whole of a large network's Mode A/C in bursts. |
+| All of both modes from a station that hears little | Not built. It would change the clocks' work on every large load. |
+| **All of Mode A/C from a batch, if one such from every station comes to 3,200 receptions at most** | 4090000077 went from 3 to 86%; it has 97% without its added receivers. Nine loads of the paired comparison kept their figures. |
+
+A station's batch does not grow as others are added, and the limit falls smoothly: 31 receptions at 101 stations, 14 at 220 and 3 at 1,000. The sample of Mode S still halves at 101.
+
+## The six wrong reports
+
+1,000 odd draws had six wrong reports, where 0.6.0 had three. The 198 draws with 70 aircraft or more were run again, and had seven in six draws.
+
+| draws | what happened | state |
+|---|---|---|
+| 2095000391, 2095000443 | Two aircraft on squawk 7010 fly 70 to 200 m apart. A new track's course is known to only 28 to 30 m/s. It is reported on one and settles on the other, or lies off both. | Mended. |
+| 2095000643, 2095000772 (two) | An id hops between two such aircraft. Each report is within 10 m of a real one, and the scorer holds it against the other. | Open, as are all [hops](bugs/hopping-ids.md). `KnownBug.AnIdThatHopsToAClose…` |
+| 2095000123 | A Mode A/C report states 120 m, and is 169 m off. Two of its six stations had not heard that reply. | Open, with no test. |
+| 2095000229 | A Mode S report of four stations is 150 m off, in a draw with a step in a cable. | Not traced. |
+
+**Wrong guess:** that 0.7.0 had a new cause. On 45 crowded draws with half of the aircraft on Mode A/C, ids hop 45 times, and 41 times with 0.6.0. Six against three is within chance.
+But a report whose velocity is vaguer than 25 m/s, amid a clutter of 15, is followed by a hop 4 times in 67, and any other once in 2,000. Those now wait.
+
+| on those 45 draws | hops | wrong | Mode A/C delivered | a newcomer's median wait |
+|---|---|---|---|---|
+| Before | 45 | 1 | 85.32% | 4.91 s |
+| No report without a velocity while a like neighbour is known | 39 | 1 | 85.28% | 4.94 s |
+| **None on a course vaguer than 24 m/s, from a clutter of 15** | 43 | 0 | 85.27% | 4.94 s |
+
+The second row mends none of the three wrong reports: so close a neighbour's replies merge, and it is never known. The limits of the third were chosen with those three in view.
+
+| other draws | |
+|---|---|
+| 4095000551 | [A second make and a misplaced beacon](mode-c-evidence.md#a-make-as-one-fault). Open. |
+| 4095000483 | One Mode S report is 173 m off, after an echo has begun. 0.6.0 has seven. Open, with no test, since disturbed runs do not show it. |
+| 4090000091 | Its second targets no longer show. Why is not known. |
+| 2610010100 | Nothing is wrong in it. Its one aircraft has [too many reports en route](bugs/rate-outside-an-airport.md). It delivers 100%, and 44% with 0.6.0. |
+
+## Silences that stay
+
+Of 100 faultless draws with under 16 aircraft, 13 deliver under half. Seven were looked at, by their refusals, and three more by their clocks.
+
+| cause | draws |
+|---|---|
+| Only Mode A/C flies, and nearly all receptions go ungrouped. The stations seem to fall into parts with a beacon each. A tie needs six replies in 2 s. | 2095000500, 2095000512, 2095000920, 2095000980 |
+| Clocks run free, and no Mode S aircraft, or only low ones, could time them. | 2095000136, 2095000724, 2095000916, 4095000781 |
+| One to three low aircraft cannot clear a beacon. | 2095000432, 2095000803 |
+
+4090000020 is of the last kind. Its one aircraft leaves the fit two replies, and it delivers 67%, for 0.6.0's 99%.
+
+900800897 delivers 35.6% over six disturbed runs, and 40.1% with 0.6.0. In the run that was traced, nearly all of the loss lies between 100 and 160 s. The fit holds its misplaced station for a reflector until 107 s, and every reply is dropped as it moves the station. It was not mended, and its floor stays at 32%.
 
 ## Tried, and not kept
 
@@ -69,9 +128,9 @@ Of 43 draws with shared sites, an airfield or a town, and one make, 10 lost over
 | ADS-B positions that agree with a fix, to clear a beacon | Not built | No report may rest on ADS-B. |
 
 **What stands in the way.** Most of what is left is a fault that the few aircraft really cannot show: a beacon under them, or the one station that gives their range. At today's priors and risks that is silence, by design.
-The largest thing that evidence could still mend is a second make of receiver, as one fault with one value for many stations.
+The largest thing that evidence could still mend is a second make of receiver [beside another fault](mode-c-evidence.md#a-make-as-one-fault).
 
-## New draws
+## The first set of new draws
 
     bench/odd_networks.py --seed 2095000001 --draws 1000 --seconds 120
 
@@ -90,5 +149,5 @@ And the same from 4095000001, which are really built. Time ran out: 1,921 of the
 
 - Each of the two misses is one report in a nearly silent draw. 4095000551 has a second make and a misplaced beacon, and 0.6.0 has no wrong report there; it has a `KnownBug` test.
   4095000483 has a new echo. Four disturbed runs of it had no wrong report, and 26 with 0.6.0.
-- 14 of the 16 wrong reports are of Mode A/C, one to three in a draw, and mostly under 100 aircraft or more. They are not traced. Twelve of the 13 draws were run again: they have 15 now, 11 at 6efb6e8f and one with 0.6.0. They were picked by today's failures, but on the odd draws the whole count has doubled too.
+- 14 of the 16 wrong reports are of Mode A/C, one to three in a draw, and mostly under 100 aircraft or more. [Six are traced above](#the-six-wrong-reports). Twelve of the 13 draws were run again: they have 15 now, 11 at 6efb6e8f and one with 0.6.0. They were picked by today's failures, but on the odd draws the whole count has doubled too.
 - Twelve more draws miss by [too many reports in a class](bugs/rate-outside-an-airport.md), ten of them with 0.6.0 too, one not, and one untried. 2095000181 has a 3-D p95 of 153 m en route if its first 10 s count, and misses with 0.6.0 too.
