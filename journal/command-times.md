@@ -39,7 +39,7 @@ The large `archive` was asked for a range past the recording's end, and so exite
 CPU seconds of single runs, user and system, of c8ff0246 and then of 0.6.0, on four cores of a machine whose load was 35 to 50. The small input was timed just before that commit was rebased. Each release read its own recording.
 
 - *Small* is 20 s of `small`, seed 9751: 67,795 receptions, recorded by three nodes.
-- *Large* is 15 s of `continent`, seed 9752: 2,200 stations and 22.3 million receptions, recorded by one node. 0.6.0 fell behind while it recorded, and `wam play` took it 77 s for 47.
+- *Large* is 15 s of `continent`, seed 9752: 2,200 stations and 22.3 million receptions, recorded by one node. Playing it lasted 47 s, and 77 s with 0.6.0.
 - `nation` is 30 s, seed 9731: 128 million receptions, recorded by one node. 0.6.0 was not tried on it.
 
 Every floor is an estimate but those of `cp`. *One decoding* is the half of `export --unsorted` that a profile gives to decoding.
@@ -54,7 +54,7 @@ Every floor is an estimate but those of `cp`. *One decoding* is the half of `exp
 | `archive` | 0.05 | 0.09 | 1.6 | 1.9 | 0.27 | 2.0 to 2.2 | 0.6 to 0.8 | `cp` of the archive |
 | `export` | 0.06 | 0.08 | 5.0 | 4.9 | 1.3 | 22.5 | 6 | one decoding |
 | `export --unsorted` | 0.08 | 0.07 | 2.5 | 3.4 | 1.3 | 12.3 | 6 | one decoding |
-| `export --unsorted --cluster` | 0.08 | | 3.3 | | 1.3 | 13.1 | 6 | one decoding |
+| `export --unsorted --cluster` | 0.08 | | 3.3 | | 1.3 | | | one decoding |
 | `sim` | 0.09 | 0.09 | 20.2 | 18.2 | | 81, to a tape | | |
 | `play` | 2.0 | 2.0 | 11.3 | 18.4 | | 17.2, from a tape | | |
 | `coverage` | 1.4 | 1.5 | 9.1 | 9.0 | | 7.2 | | |
@@ -66,7 +66,7 @@ Every floor is an estimate but those of `cp`. *One decoding* is the half of `exp
 | `size`, in 44 s | | | | | | 69 | | |
 
 `init`, `status`, `changes`, `set`, `issue`, `revoke`, `certificates`, and `network check`, `save` and `apply` took 0.12 at most, on both inputs and in both releases. The commands that change members, `completion` and `console-login` were not timed again.
-`nation`'s `sim`, `play` and `--cluster` are of 1e0d5d41, the last over a round trip of 60 ms.
+`nation`'s `sim` and `play` are of this work's first build.
 
 **On `nation`, `explain` of a Mode S aircraft is 1.4 times its floor, and `archive` 2.5 to 3.2 times.** Both are six times theirs on `continent`, whose 15 s are mostly a cold start of 2,200 clocks, and have few receptions for their reports and checkpoints.
 `explain` of a Mode A/C target is a whole replay, at four to six times.
@@ -77,7 +77,7 @@ It took 78 to 86 CPU seconds for 30 s of `nation`, or 13 times its floor, and ne
 
 | cause | share of a profile | change |
 |---|---|---|
-| For each half second of a Mode A/C target, every reception with a code that it might send was sorted. Nearly all are other aircraft's. | about 25% | They are counted in cells of code and time, and only those with three others near are sorted. |
+| For each half second of a Mode A/C target, every reception with a code that it might send was sorted. Nearly all are other aircraft's. | about 20% | They are counted in cells of code and time, and only those with three others near are sorted. |
 | Receptions come 160 ticks before their slice, and each slice partitioned and moved them all. | about 18% | They wait in the batches in which they came, each with its earliest time. |
 
 Together these took it to 54 to 56 s, with the same bytes. They were not timed apart. **The peak of memory rose from 3.5 GB to 4.1 to 4.4.** The likely cause is that the last slice is copied out of batches which the allocator then keeps.
@@ -86,4 +86,4 @@ On `continent` it is 2.0 GB, where 0.6.0 took 1.4: ticks of 50 ms also double wh
 Comparing the bytes showed an older fault: two runs of the old program differed by 2 of 71,284 due intervals. Slices ended where the pieces of the sorted backlog did, and those depended on which thread came first.
 They now end at a count of receptions, and two runs agreed. No test shows it, since it takes over a million receptions of backlog.
 
-**What stands in the way:** `assess` is still nine times its floor. A third sorts all receptions by sender, and a fifth scans the Mode A/C receptions of each target's stations.
+**What stands in the way:** `assess` is still nine times its floor. A quarter gathers all receptions and sorts them by sender, and a fifth scans the Mode A/C receptions of each target's stations.

@@ -15,4 +15,5 @@ A time with no ticks shows an empty map that says so. The nearest picture would 
 At a width of 390 pixels the box of layers covered the zoom buttons, and the banners left no map. Below 600 pixels the page now scrolls, and the layers and the legend lie under the map.
 A second click on *later* was lost, because the link went by the time that was shown, and not by the one asked for. The past drew no coverage and did not say why. `Console.playback` checks all three.
 
-Zooming the peak with coverage and beacon links once took 233 ms a frame at p95. That has been neither measured again nor changed.
+**Zooming with coverage is still slow.** At the peak, a step and two frames took 114 ms at the median, 123 with beacon links, 276 with coverage and 310 with both. The browser had no GPU, and shared four cores with the cluster.
+Nearly all of that is inside Leaflet's call, where each cell is a polygon of its own. Drawing the cells on the page's own canvas was not tried.
