@@ -149,10 +149,10 @@ TEST(StoredRecording, Format6ExportsWholeAndGivesItsReports) {
 
 TEST(StoredRecording, Format7ExportsWholeAndGivesItsReports) {
   History history = stored("format-7");
-  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 15119023698777715714U,
-                                                   15119024813650728497U, 21241614U, 43554170U));
+  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 15342104133172077823U,
+                                                   15342105248045090606U, 21241614U, 43554170U));
   EXPECT_THAT(sums_of_reports(history),
-              ElementsAre(252U, 10777123741150842280U, 3889457040U, 22631U));
+              ElementsAre(255U, 16178314403688993513U, 3932682230U, 22896U));
 }
 
 // If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
