@@ -152,4 +152,7 @@ Other tests changed in the last hours:
 | `LargeNetwork.StationsThatReturnCost…`, d07d8165 | It failed, and was replaced. **Stricter on loss, and looser on delay.** Reports are counted by their own times and none may be missing, where one might. They may be published up to 1.5 s later, which is the promise. |
 | `Learning.TheFitsRegionsDoNotDriftApart`, 8b7a79dc | **Restored.** It has three regions again, checks that, and keeps its limits. |
 | `KnownBug.RoughSurveysOfNoisyStations…` | Seed 62014 is a passing test, with 96%. The bug stays, with 86% at seed 71005. |
+| `KnownBug.AColdStartInDenseRadio…`, b595d8a7 | Mended, and replaced by `Learning.TheFirstFitTakesNoGuessedRate…`, which has a floor. Run again by this reader, its world has no wrong report of 10,063, for 22. |
+| `KnownBug.AirlinersFarOutside…`, b595d8a7 | **Seed 2 is no longer run,** and 14 has its place. It is not mended: it now names a sound station, for a sound beacon, and no test expects that. The passing seeds stand. |
+| The recording of format 7 | Made again, before its release. Formats 1 to 6 are untouched. |
 | `Scans.*`, `ACrew.*`, `Garbling.*`, `BothModes.*`, `Border.*`, `Routing.*`, and those of `wam explain`, history and the console | New cases, or a new interface. |
