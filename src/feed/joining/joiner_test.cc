@@ -1,6 +1,8 @@
 // How one centre fills in for the other, and takes over from it.
 #include "feed/joining/joiner.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "feed/joining/test_joining.h"
 
 namespace wam::feed::joining {
@@ -173,6 +175,21 @@ TEST_F(Joining, ACentreThatIsLateFillsNothingPastTheDeadline) {
   sky.run_for(3s);
   EXPECT_THAT(centres_shown(sky, 11s), ElementsAre(1, 2));
   EXPECT_LT(oldest(sky), 1500ms);
+}
+
+// journal/bugs/late-at-a-change-of-centre.md
+TEST(KnownBug, WhatWaitedForAChangeOfCentreIsShownPastTheDeadline) {
+  TestSky sky(1, 15);
+  sky.run_for(8s);
+  sky.faults[0].is_dead = true;
+  sky.run_for(200ms);
+  sky.faults[1].is_paused = true;
+  sky.run_for(1400ms);
+  sky.faults[1].is_paused = false;
+  sky.run_for(5s);
+  EXPECT_THAT(centres_shown(sky, 8300ms), ElementsAre(2));
+  EXPECT_EQ(missed_slots(sky, 1, 8300ms), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(oldest(sky), 1500ms), "oldest");
 }
 
 TEST_F(Joining, AFeedThatRestartsOntoACentreThatIsAheadRepeatsNothing) {
