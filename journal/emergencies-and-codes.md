@@ -56,3 +56,15 @@ The first form gave two wrong squawks, for a pair 25 m apart in dense radio. The
 There it gives 6% more squawks and 7% more altitudes in dense radio, and under 1% where 7 to 14 stations hear. The rule for emergencies came after those runs.
 
 What remains on `rare-aircraft`: 6% of altitudes are not safe to 200 ft, 4% of squawks have a sum that came at nine stations or often, and 3% each are under 0.998 or on probation.
+
+Seed 54001 showed the loss, and steered none of this. The later figures are of the whole engine at 4a1a20ed.
+
+| | 0.6.0 | at 29fee279 | now |
+|---|---|---|---|
+| `dense-radio`: with a squawk; an altitude, % | 84.7; 82.9 | 80.0; 78.1 | 85.3; 85.1 |
+| `rare-aircraft`: with an altitude, % | 81.2 | 79.6 | 85.1 |
+| a newcomer's wait for both codes, s | 8.2 | 9.7 | 8.2 |
+| a Mode A/C emergency's wait, s | 12.8 | | 10.5 |
+
+It has no wrong code. `three-corridors`, `nation-attacked` and `free-running` had lost up to a point, and were not run again.
+In six worlds with 94 Mode A/C emergencies, one came 1 to 3 s later than before these changes, and three sooner. None of their 137 Mode S emergencies is a second later than in 0.6.0.
