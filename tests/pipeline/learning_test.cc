@@ -51,8 +51,7 @@ void add_doubted_stamps(const TickResult& result, explain::PlotGate& gate,
 }
 
 Flown fly(const std::string& scenario, std::uint64_t seed, double seconds, bool explains = false,
-          const std::function<void(Reception&)>& alter = {},
-          const std::function<void(Network&)>& edit = {}) {
+          const std::function<void(Reception&)>& alter = {}) {
   const ScratchFolder folder;
   const sim::World world(sim::parse_scenario(scenario, "test"), seed, seconds);
   const WallTime start{world.default_start_ns()};
@@ -64,9 +63,6 @@ Flown fly(const std::string& scenario, std::uint64_t seed, double seconds, bool 
     }
   }
   const auto network = std::make_shared<Network>(world.network());
-  if (edit) {
-    edit(*network);
-  }
   FileTicks ticks(folder.path() / "receptions.csv");
   sim::Feed feed(*network);
   std::set<StationId> named;
@@ -155,13 +151,6 @@ level_stamp = 2
 
 // A thin sky has them fitted often, and each fit is a chance to slip.
 TEST(Learning, TheFitsRegionsDoNotDriftApart) {
-  // A compact network would be one region. This station hears nothing, and only widens it.
-  const auto add_a_far_station = [](Network& network) {
-    Station far = network.stations.back();
-    ++far.id;
-    far.position.lat_deg += far.position.lat_deg > 0 ? -15 : 15;
-    network.stations.push_back(far);
-  };
   const Flown tally = fly(R"(
 network.hubs = 3
 traffic.aircraft = 60
@@ -170,7 +159,7 @@ beacons.per_station = 1
 beacons.fewest_per_s = 1
 beacons.most_per_s = 1
 )",
-                          6, 60, false, {}, add_a_far_station);
+                          6, 60);
   EXPECT_EQ(tally.regions, 3U);
   EXPECT_GT(tally.five_stations.total().value(), 0.995);
   EXPECT_LT(tally.horizontal_m.quantile(0.95), 20);
@@ -193,6 +182,20 @@ beacons.most_per_s = 1
   EXPECT_GT(tally.five_stations.total().value(), 0.995);
   EXPECT_LT(tally.horizontal_m.quantile(0.95), 25);
   EXPECT_GT(tally.in_ellipse.value(), 0.94);
+}
+
+// As one region, its 220 stations could fit this low only by moving some of them up or down.
+TEST(Learning, ADeepLowMisplacesNoStationOfALargeNetwork) {
+  const Flown tally = fly(R"(
+traffic.aircraft = 1500
+traffic.mode_ac_share = 0
+weather.storm = 1
+)",
+                          9700002, 30);
+  EXPECT_EQ(tally.named, std::set<StationId>{});
+  EXPECT_GT(tally.with_height.value(), 0.7);
+  EXPECT_GT(tally.in_height_bound.value(), 0.95);
+  EXPECT_LT(tally.spatial_m.quantile(0.95), 60);
 }
 
 // For half a second, 34 stations hang on one path that has only just found its clock.

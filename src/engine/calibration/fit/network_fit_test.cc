@@ -249,9 +249,9 @@ std::size_t most_fits_at_once(GridNetwork& grid) {
   return most;
 }
 
-TEST(NetworkFit, ACompactNetworkIsOneRegionAndKeepsItThroughAnEdit) {
+TEST(NetworkFit, ALargeNetworkHasRegionsAndKeepsThemThroughAnEdit) {
   GridNetwork compact({.columns = 16, .rows = 12, .replies_per_tick = 8});
-  EXPECT_EQ(most_fits_at_once(compact), 1U);
+  EXPECT_EQ(most_fits_at_once(compact), 2U);
   const SharedBytes findings = compact.calibrator.save_parts().at(1);
   compact.edit();
   compact.run(kTickLength);
