@@ -39,6 +39,12 @@ def place_of(report):
     return tuple(round(float(report[axis]) * 2**25 / 180) for axis in ("lat", "lon"))
 
 
+def seq_of(report, rows):
+    """A slow aircraft can be reported twice at one place."""
+    there = (row for row in rows if place_of(row) == place_of(report))
+    return int(min(there, key=lambda row: abs(int(row["time_ns"]) - report["time_ns"]))["seq"])
+
+
 def eventually(condition, seconds=30):
     deadline = time.monotonic() + seconds
     while not (result := condition()):
@@ -243,8 +249,8 @@ class Edges(OnCluster):
         self.assertEqual(resumed, list(range(1, len(resumed) + 1)))
 
         # UDP and standard output each have all but one run of reports: those of the restart.
-        seq_of = {place_of(row): int(row["seq"]) for row in csv.DictReader(self.lines(whole))}
-        for sent in (seqs, [seq_of[place_of(report)] for report in reports]):
+        rows = list(csv.DictReader(self.lines(whole)))
+        for sent in (seqs, [seq_of(report, rows) for report in reports]):
             steps = [new - old for old, new in itertools.pairwise(sent) if new != old + 1]
             self.assertEqual((sent[0], sent[-1]), (1, seqs[-1]))
             self.assertLessEqual(len(steps), 1)
