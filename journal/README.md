@@ -7,6 +7,10 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## The engine
 
+- [Attacks on new maps](attacks-on-new-maps.md)
+- [Emergencies and codes that came later than in 0.6.0](emergencies-and-codes.md)
+- [Who gets a lost id in a crowd](lost-ids-in-a-crowd.md)
+- [One region cannot fit a deep low](one-region-and-a-deep-low.md)
 - [Reflectors that have a ceiling, and that cover beacons](reflectors.md)
 - [The site as the unit of faults](shared-sites.md)
 - [Which stations to use, when many hear](choice-of-stations.md)
@@ -71,6 +75,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## The cluster
 
+- [The surplus goes once a short queue stands](standing-queue.md)
 - [One rule for overload](one-rule.md)
 - [What times the stations is kept, and a cold engine is let in gradually](ramp.md)
 - [A slow third copy stays ready](slow-third-copy.md)
@@ -131,6 +136,9 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## Speed
 
+- [The lanes on processors without AVX-512](lanes-on-avx2.md)
+- [Many thinly heard aircraft on one Mode A/C code](one-code.md)
+- [The tiles' first seconds](the-tiles-first-seconds.md)
 - [Where the time goes in 0.6.0](where-the-time-goes-0.6.0.md)
 - [The target on separate machines, in 0.7.0](the-target-in-0.7.0.md)
 - [Twelve and 24 machines](twelve-and-24-machines.md)
@@ -204,6 +212,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## Testing and checks
 
+- [The release checks of 0.7.0](release-checks.md)
 - [Are the tests that changed in 0.7.0 as strict as before?](changed-tests-0.7.0.md)
 - [Judging a faster engine in pairs](paired-comparison.md)
 - [A simulation that can collapse](costed-simulation.md)

@@ -5,7 +5,7 @@ One machine cannot say. The collapse needed slow, uneven machines, and the nodes
 
 **Method.** `bench/separate_machines.py`, 90 s from a cold start, with a connection for each station. Four senders play a tape, and stand with the feed at the near centre. The far one is 60 ms away.
 At 35 s, during the spoofing, the near centre and the far one's first voter freeze for good. Every run that was made is listed. The machines are virtual, and their network runs through tunnels, which take about 0.7 of a node's 4 cores.
-Ages are by the feed's clock, which differed from the nodes' by up to some tens of milliseconds.
+Delivery and ages leave out the first 10 s, as the scorer does. Ages are by the feed's clock, which differed from the nodes' by up to some tens of milliseconds.
 
 ## The runs
 
@@ -39,6 +39,11 @@ The target is 99% in the worst 5 s, no report over 750 ms old, and every recepti
 | c03c3433, 63001, on slow and busy hosts: an even ramp | 3, run P | 99.38 | 98.2 | 363, 777, 1,159 | 92 | 2.5, 1.2 |
 | | 3, run Q | 98.90 | 95.5 | 408, 842, 1,562 | 84 | 2.3, 1.2 |
 | | 6, run R | 99.70 | 98.7 | 276, 633, 1,105 | **100** | 2.2, 1.2 |
+| a81f41e2, 65001: the release's three runs | 3, run S | 95.18 | 76.9 | 358, 889, 1,282 | 76 | 2.3, 1.2 |
+| | 3, run T | 93.75 | 75.3 | 259, 962, 1,791 | 72 | 2.1, 1.1 |
+| | 3, run U | 98.31 | 94.0 | 368, 828, 1,110 | 83 | 2.3, 1.1 |
+| and two more | 3, run V, with the far centre lost | 99.80 | **99.2** | 169, 436, 780 | **100** | 2.2, 1.2 |
+| | 6, run W | 99.80 | **99.2** | 252, 630, 1,044 | **100** | 1.9, 1.1 |
 
 **The collapse has ended, and the target is not met.** Run B broke a promise, with 1,017 late reports: [a third copy was seconds behind](bugs/third-copy-seconds-behind.md) as the voter was lost.
 
@@ -50,11 +55,18 @@ On six, hosts also took up to 1.8 cores from a surviving voter. A first try on s
 
 Runs N and O show that map mended. Their ticks waited 570 to 650 ms in the ramp, and up to 410 later, as a host took a core or at the loss.
 In run R the ramp's oldest report was 777 ms. Hosts took 2.1 and 2.4 of the 4 cores from a near node in P and Q, so both centres were overloaded before the loss. In P one survivor computed in 0.89 core what took the other 1.59.
-**Run Q broke a promise:** six reports were up to 1,562 ms old, at the loss. The far centre's ticks then took 700 ms, and the feed changes centre 250 ms after the first falls behind. A centre's limit on age does not allow for that wait. This is a reading of the nodes' traces; the feed's was not kept.
+**Run Q broke a promise:** six reports were up to 1,562 ms old, at the loss. The far centre's ticks then took 700 ms. The feed's trace was not kept.
 
 Three runs of d07d8165 on that map had no loss, and [compared settings of the heap](allocator.md#at-full-size). Their worst 5 s were 99.2, 99.4 and 99.5%, and their oldest reports 971, 744 and 933 ms. Hosts took over a core from some node in the first and the last.
 
-Export and replay were checked three times, and replay gave what was published. After run M export gave 376,947,395 receptions, of which the senders' last counts had 376,945,331 acknowledged. After the run of 29116c7c on six machines, export gave the 385,122,943 receptions that were sent. After run H it gave 350.7 million, where the senders' last counts had 333.4 million acknowledged; only the counts were compared.
+**The release misses the target in all three of its runs, and run T broke a promise,** with [98 late reports](bugs/late-at-a-change-of-centre.md). In each, one survivor was much slower than the other.
+In S and U its host took 0.8 core from it. In T it [took up to 2.4 times as long](where-the-time-goes-0.7.0.md) as the other over the same work. Hosts also took 3.0 to 5.6 of the 8 cores from a sender in each, so the senders were not sound either.
+Run V was made after those, to tell the build from the machines. It lost the far centre, because the near machines had been steadier, so its reports are spared 60 ms and it is no run of the target. Five of them were over 750 ms old, and 36 more in the first 10 s, up to 1,007 ms.
+No earlier build ran on the machines of S to U. So it is not known whether [shedding sooner](standing-queue.md) helped there, or is part of why so little was acknowledged.
+In run W a host took 1.8 cores from a surviving voter. Export then gave 380,120,738 receptions, as many as were sent, and replay gave what was published. Neither was checked after S to V.
+One change to the engine followed a81f41e2. It touches only networks of 101 to 300 stations.
+
+Before that, export and replay were checked three times, and replay gave what was published. After run M export gave 376,947,395 receptions, of which the senders' last counts had 376,945,331 acknowledged. After the run of 29116c7c on six machines, export gave the 385,122,943 receptions that were sent. After run H it gave 350.7 million, where the senders' last counts had 333.4 million acknowledged; only the counts were compared.
 
 | the two survivors | seconds for a fixed loop on one thread | cores stolen by their hosts |
 |---|---|---|
@@ -70,6 +82,9 @@ Export and replay were checked three times, and replay gave what was published. 
 | O | 5.0, 4.4 | 0.18, 0.10 |
 | P | 5.2, 4.3 | 0.26, 0.01 |
 | Q | 5.6, 4.9 | 0.25, 0.52 |
+| S, U | 5.0, 4.7 | 0.76, 0.05; 0.83, 0.01 |
+| T | 2.8, 5.2 | 0.03, 0.13 |
+| V | 5.4, 2.7 | 0.04, 0.02 |
 
 Senders were not always sound. In the four runs of dba49661 hosts took 1.2 to 4.3 of the 6 cores from two of them, though each handed everything over. In the first run on six, one stalled, which cost 12 points for 9 s.
 

@@ -2,65 +2,68 @@
 
 The main job at full size. The method, and every run, are in [the target](the-target-in-0.7.0.md). [24 machines](twelve-and-24-machines.md) have a table of their own.
 
-The tables are of `nation-attacked` at the far centre, from 40 to 88 s, when two machines of 4 cores do everything. With two, "90%" is the last.
-*Newer* is run L, of 29fee279, on processors with AVX-512 and busy hosts. *Older* is run J, of 975908ef, on Zen 3. They differ in seed too, and the fits of L's are [unusually dear](bugs/fits-go-astray-after-spoofing.md).
+The tables are of a81f41e2 on `nation-attacked`, seed 65001, from 40 to 88 s, when two machines of 4 cores do everything. With two, "90%" is the last. All have AVX-512.
+*Steady* is run V, whose machines kept their speed. *Unsteady* is run T, where one took from 1.0 to 2.4 times as long as the other over the same work, changing within seconds.
 Earlier tables are in this file's history.
 
 ## Beside the limit
 
-| | newer | older | limit | how the limit is counted |
+| | steady | unsteady | limit | how the limit is counted |
 |---|---|---|---|---|
-| seal to published, ms: typical; slowest 1% | 69; 153 | 140; 529 | 11 | Two syncs of 2 ms, five hops of 1 ms, and a tick's least work spread over the cores. |
-| one copy of the engine, with its fits, cores | 1.66 | 1.86, shedding | 0.28 | Unit costs times what due reports need, on a faster processor than either. |
-| the rest, ns a reception, both nodes together | 275 | 350 | 265 | That floor is for six machines, so two should need less. |
+| seal to published, ms: typical; slowest 1% | 53; 245 | 122; 770 | 11 | Two syncs of 2 ms, five hops of 1 ms, and a tick's least work spread over the cores. |
+| one copy of the engine, with its fits, cores | 1.22 and 1.49 | 0.81 and 1.41, shedding | 0.28 | Unit costs times what due reports need, on a faster processor than these. |
+| the rest, ns a reception, both nodes together | 300 | 430 | 265 | That floor is for six machines, so two should need less. |
 
-So the engine is six times its floor, and is the bottleneck. The rest is near its own.
+So the engine is four to five times its floor, and is the bottleneck. The rest is near its own.
 
 ## Each phase
 
 The first and the last machine, in ms from the seal.
 
-| phase | newer: typical | slowest 1% | older: typical | slowest 1% |
+| phase | steady: typical | slowest 1% | unsteady: typical | slowest 1% |
 |---|---|---|---|---|
-| uploads read | -6, 3 | -10, -4 | -5, 1 | -4, 1 |
-| sealed | 4, 12 | 4, 14 | 4, 11 | 6, 12 |
-| on two disks | 16, 33 | 29, 40 | 25, 37 | 27, 28 |
-| cut decided | 19 | 27 | 25 | 25 |
-| settled | 22, 23 | 34, 38 | 31, 34 | 33, 34 |
-| calibrated | 27, 29 | 43, 61 | 41, 50 | 39, 54 |
-| lanes done | 40, 48 | **61, 119** | 69, 106 | **72, 505** |
-| tiles done | 57, 63 | 132, 158 | 119, 127 | 525, 529 |
-| published | 69, 71 | 166, 171 | 140, 146 | 562, 568 |
+| uploads read | -6, -3 | -12, 5 | -7, -1 | -7, 20 |
+| sealed | 2, 5 | 1, 12 | 3, 8 | 5, 34 |
+| on two disks | 12, 13 | 25, 43 | 20, 26 | 38, 165 |
+| cut decided | 15 | 23 | 21 | 27 |
+| settled | 16, 18 | 27, 33 | 26, 28 | 46, 84 |
+| calibrated | 20, 22 | 49, 67 | 30, 44 | 57, 249 |
+| lanes done | 28, 32 | **81, 260** | 40, 89 | **75, 748** |
+| tiles done | 41, 45 | 270, 273 | 102, 108 | 760, 780 |
+| published | 53, 57 | 278, 279 | 123, 125 | 969, 974 |
 
 ## What the two machines did
 
-| | newer | older |
-|---|---|---|
-| cores: lanes, tiles, calibrator and publisher; fits | 1.28, 1.20; 0.42, 0.41 | 1.53, 1.73; 0.20, 0.25 |
-| the node's own thread, of which sending; stations' sockets; all else | 0.22, 0.04; 0.18; 0.19 | 0.27, 0.07; 0.21; 0.29 |
-| cores of the machine: idle; stolen | 1.02, 1.19; 0.13, 0.04 | 0.62, 0.43; 0.08, 0.13 |
-| time that the block log is writing, % | 8, 6 | 9, 10 |
-| time with a job, % | 74, 63 | 82, 92 |
-| with none, for lack of the next cut; the other's lanes; its tiles, % | 15, 14; 5, 19; 5, 3 | 1, 2; 15, 4; 1, 2 |
-| lanes' share of the units' time, % | 65 | 70 |
+The faster comes first.
 
-| a report waits for, ms | newer: mean | slowest 1% | older: mean | slowest 1% |
+| | steady | unsteady |
+|---|---|---|
+| cores: lanes, tiles, calibrator and publisher; fits | 1.13, 1.39; 0.09, 0.10 | 0.77, 1.36; 0.04, 0.05 |
+| the node's own thread, of which sending; stations' sockets; all else | 0.24, 0.04; 0.20; 0.21 | 0.26, 0.04; 0.20; 0.19 |
+| cores of the machine: idle; stolen | 1.58, 1.19; 0.02, 0.05 | 1.97, 0.96; 0.03, 0.13 |
+| time that the block log is writing, % | 6, 6 | 5, 13 |
+| time with a job, % | 53, 67 | 40, 77 |
+| with none, for lack of the next cut; the other's lanes; its tiles, % | 28, 27; 16, 2; 3, 3 | 18, 19; 40, 2; 2, 2 |
+| lanes' share of the units' time, % | 65 | 64 |
+
+| a report waits for, ms | steady: mean | slowest 1% | unsteady: mean | slowest 1% |
 |---|---|---|---|---|
-| lanes, in this tick and earlier ones | 19 | 59 | 127 | 497 |
-| tiles, the corridor's too | 11 | 15 | 16 | 17 |
-| the cut, until it is settled | 23 | 21 | 16 | 0 |
-| results and blocks on their way | 8 | 48 | 17 | 31 |
-| calibration; the publisher | 7; 4 | 17; 5 | 7; 7 | 0; 9 |
+| lanes, in this tick and earlier ones | 19 | 223 | 117 | 664 |
+| tiles, the corridor's too | 10 | 30 | 17 | 164 |
+| the cut, until it is settled | 17 | 0 | 16 | 0 |
+| results and blocks on their way | 6 | 24 | 16 | 17 |
+| calibration; the publisher | 5; 4 | 0; 6 | 13; 9 | 0; 6 |
 
 ## Why the last were last
 
-The slower machine's lanes, in both. That machine was 72 and 79% of the critical path. The calibrator's save, which took up to 250 ms, now takes 7 to 11.
+The slower machine's lanes, in both. That machine was 79 and 92% of the critical path. A result needs two nodes, so with two left the faster cannot take work from the slower.
 
-- On the newer machines no tick waited over 196 ms after the loss, and nothing was put off.
-- On the older ones there was more work than cores. The tunnels and the kernel take 0.75 core. A sixth of the ticks put traffic off, and most of the long queues came with a burst of fits.
+- On the steady machines no tick waited over 350 ms after the loss, and nothing was put off.
+- In the unsteady run three ticks in five put traffic off, while the faster machine had two cores idle. The slower one's host took little time from it. It computed more slowly, most likely for want of memory bandwidth, which was not measured.
 
-## What follows from it
+## What stands in the way
 
-1. **The fits after an attack** decide the worst 5 s wherever the machines hold the load. On one map they cost up to 35 points.
-2. **The ramp** decides the oldest report. From 3 to 6 s ticks wait over 500 ms, mostly for tiles, while the Mode A/C tracks begin.
-3. **Give the machines less to do.** [Mode S](fewer-fixes.md) and [Mode A/C](ears.md) lanes each became a fifth cheaper, and [tiles did not](tiles-per-pass.md). Those entries say what stands in the way.
+1. **Too little slack.** The tunnels and the kernel take 0.6 core, and the rest of a node 0.65. That leaves the engine about twice what it needs on a sound machine, and these vary by more than that.
+   At its goal of 0.7 core it would have four times. [Lanes](lanes-on-avx2.md) and [tiles](the-tiles-first-seconds.md) have their profiles.
+2. **A report can be [over 500 ms old at its tick](oldest-report.md),** so any queue of 250 ms misses the target.
+3. **The rule for overload reopens too far** on a machine whose speed changes, so the queue swings between 100 and 800 ms, and little backlog is saved.
