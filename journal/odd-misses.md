@@ -151,3 +151,31 @@ And the same from 4095000001, which are really built. Time ran out: 1,921 of the
   4095000483 has a new echo. Four disturbed runs of it had no wrong report, and 26 with 0.6.0.
 - 14 of the 16 wrong reports are of Mode A/C, one to three in a draw, and mostly under 100 aircraft or more. [Six are traced above](#the-six-wrong-reports). Twelve of the 13 draws were run again: they have 15 now, 11 at 6efb6e8f and one with 0.6.0. They were picked by today's failures, but on the odd draws the whole count has doubled too.
 - Twelve more draws miss by [too many reports in a class](bugs/rate-outside-an-airport.md), ten of them with 0.6.0 too, one not, and one untried. 2095000181 has a 3-D p95 of 153 m en route if its first 10 s count, and misses with 0.6.0 too.
+
+## The second set of new draws
+
+1,000 draws from 2097000001 and 1,000 from 4097000001, of up to 120 s, each run once on both builds. None had been looked at before. The new build is a81f41e2.
+67633cc7 then changed the fit of networks with 101 to 300 stations. 393 of the draws have over 100 before any are added, and none was run again.
+
+| | delivered | wrong reports; draws with any | false reports | misses, but for too many reports | silent | of those with no fault |
+|---|---|---|---|---|---|---|
+| Plain: 0.6.0 | 80.0% | 7; 6 | 0 | 0 | 149 | 24 of 133 |
+| now | 83.5% | 5; 5 | 0 | 0 | 109 | 16 of 133 |
+| Really built: 0.6.0 | 77.7% | 1,336; 27 | 545 | 16 | 133 | 17 of 101 |
+| now | 81.2% | 61; 11 | 8 | 4 | 103 | 14 of 101 |
+| All: 0.6.0 | 78.8% | 1,343 of 2.95 million | 545 | 16 | 282 | 41 of 234 |
+| **now** | 82.3% | 66 of 2.98 million | 8 | 4 | 212 | 30 of 234 |
+
+833 of 0.6.0's wrong reports are in one draw. **No target is met:** 92% delivered, no miss, and under one silent sound network in 50. It is one in eight.
+
+The four misses are all new against 0.6.0. None is traced, and none has a test of its own.
+
+| draw | | 0.6.0 |
+|---|---|---|
+| 4097000409, with a second make and an echo | 41 wrong Mode A/C reports, and second targets. Four disturbed runs have 11, 0, 3 and 2 wrong. | 2 wrong, and 1, 0, 2 and 5 |
+| 4097000629, five sites with a low echo and three stops | 6 wrong Mode S reports | none |
+| 4097000677, with a second make, a low echo and an attack on GNSS | 5 wrong Mode A/C reports, of which four or more are in a row | 1 |
+| 4097000066, with a second make | A second target | none |
+
+175 draws gain over 10 points, and 36 lose as much. 90 gain over 30, and 14 lose as much, such as 2097000019, from 99 to 4%, and 4097000990, from 98 to 7%.
+Twelve of those 14 have ten sites or fewer and a fault; 2097000227 has no fault. All 14 lose the same without the three mends above. They are not traced.
