@@ -150,7 +150,9 @@ Other tests changed in the last hours:
 | `AStarvedNation.*`, dec32119 | Stricter. Each of the 12 seeds keeps its world and limits, and must now show a ruling, in one of ten moments. |
 | `ThroughTheCluster.ReadingGoesOnThroughTheDeath…`, d15c0bc7 | As strict. It kills the node that is read first, since the one that it killed is no longer read. |
 | `LargeNetwork.StationsThatReturnCost…`, d07d8165 | It failed, and was replaced. **Stricter on loss, and looser on delay.** Reports are counted by their own times and none may be missing, where one might. They may be published up to 1.5 s later, which is the promise. |
-| `Learning.TheFitsRegionsDoNotDriftApart`, 8b7a79dc | **Restored.** It has three regions again, checks that, and keeps its limits. |
+| `Learning.TheFitsRegionsDoNotDriftApart`, 8b7a79dc and 67633cc7 | **Restored.** It has its old world and limits, and checks that there are three regions. |
+| `NetworkFit.ALargeNetworkHasRegions…`, 67633cc7 | A changed design: two regions, for one. What it checks of an edit stands. `ADeepLowMisplacesNoStation…` is new. |
+| `test_edges.py`, a feed's restart, 27800b7c | It failed once, with three breaks for one. Of two reports at one place it now takes the nearer in time. As strict: a repeat or a second gap still shows, and the limits stand. **That this was the cause is inferred,** since 12 more runs did not fail. |
 | `KnownBug.RoughSurveysOfNoisyStations…` | Seed 62014 is a passing test, with 96%. The bug stays, with 86% at seed 71005. |
 | `KnownBug.AColdStartInDenseRadio…`, b595d8a7 | Mended, and replaced by `Learning.TheFirstFitTakesNoGuessedRate…`, which has a floor. Run again by this reader, its world has no wrong report of 10,063, for 22. |
 | `KnownBug.AirlinersFarOutside…`, b595d8a7 | **Seed 2 is no longer run,** and 14 has its place. It is not mended: it now names a sound station, for a sound beacon, and no test expects that. The passing seeds stand. |
