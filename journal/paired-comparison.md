@@ -97,3 +97,19 @@ Chance would make about seven of 466 figures worse, and a count of one cannot te
 Some of that may be the earlier first reports, which come before the codes are known. The longer wait for both codes is a loss all the same. The wrong codes of seed 7 did not show here.
 
 The false report on `rare-aircraft` is of 29fee279, before [evident tracks were narrowed](evident-tracks.md) for just such reports. That seed has not been run since.
+
+## The account at the release
+
+The engine of 67633cc7, on seed 7, of everything but `headroom`. **That seed steered much of the work,** and no new one was compared in full. 379 figures are the same, 58 better, 19 in budget and **10 worse**. None of these is traced.
+
+| worse | 0.6.0 | now | tolerance |
+|---|---|---|---|
+| **`dense-radio`, p95 of error,** m: Mode S; terminal; corridor | 9.0; 8.6; 8.0 | 10.4; 10.2; 10.8 | 0.3; 0.2; 0.5 |
+| **`formations`: delivered en route,** % | 80.9 | 79.1 | 0.5 |
+| `dense-faults`: a new Mode A/C aircraft's first report, median, s | 1.72 | 1.88 | 0.05 |
+| `continent`: Mode A/C id changes; reports with a height, % | 0; 41.8 | 4; 41.6 | 3.3; 0.2 |
+| `three-corridors`: Mode A/C reports with an altitude, % | 81.3 | 80.2 | 0.5 |
+| Mode S reports with an altitude, %: `nation`; `ordinary-day` | 99.79; 99.60 | 99.77; 99.56 | 0.02; 0.03 |
+
+No load has more wrong reports, and no emergency waits longer. The odd networks have one inaccurate report for three, and deliver 1.3 points more, but draw 2070070095 falls from 97 to 63%.
+[2,000 new draws](odd-misses.md) and [the accuracy runs](accuracy-0.7.0.md) are the comparisons on new seeds. No load here has weather, which [hid a fault](one-region-and-a-deep-low.md).
