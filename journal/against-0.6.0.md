@@ -193,3 +193,126 @@ Lanes are 0.82 of what they were on `nation`, and three fifths of its cost. They
 **How far to trust it.** The host was quiet in pair 1. In pair 2 the processors waited 189 s for it with the old build, and 120 s with the new, and both took about 1.4 times the CPU.
 The two pairs' later ratios still agree within 0.06, except on `ordinary-day` (0.43 and 0.52). So that load and `dense-radio` are at their target, on neither side for sure. The old live run of pair 2 played on for longer, which lowers its cores.
 The paired comparison's own timing gave 0.39 on `nation` and 0.36 on `nation-attacked`. Do not quote those: it runs four old copies of every load at once, and later one new copy, so the old build meets a busier machine.
+
+## The final timing: a81f41e2
+
+eb104153 (old) and a81f41e2 (new) ran alternately, three times each, on an idle virtual machine of 32 cores (AMD EPYC). The seed, 64001, is new, and the lengths are those of the first timing.
+Each run began with these at once, none tied to a core: `stage_bench run` on eight loads, `wam solve --threads 1` on two, and `peak-corridor` live for 30 s. [The baseline](baseline.md), 9595efb, ran its `wam solve` beside the old build's.
+Then `nation` ran live alone for 25 s, and `continent` for 20, each with a connection for each station. The baseline's simulator made the inputs of `wam solve`, and the new one all others. The new scorer scored everything.
+
+Runs are in order, and CPU is in ms for each second of traffic. Ratios are of medians. The worst pair is the highest ratio of a new run to the old run before it.
+
+| load | first 10 s, old | new | ratio | worst pair | later, old | new | ratio | worst pair |
+|---|---|---|---|---|---|---|---|---|
+| nation | 5209, 4696, 4939 | 1681, 1748, 1974 | 0.35 | 0.40 | 2254, 2303, 2387 | 829, 843, 920 | 0.37 | 0.39 |
+| nation-attacked | 6891, 6516, 6591 | 1570, 1592, 1935 | 0.24 | 0.29 | 2652, 2752, 2890 | 965, 999, 1185 | 0.36 | 0.41 |
+| headroom | 12606, 12091, 12381 | 4450, 4507, 5112 | 0.36 | 0.41 | 6565, 7092, 7618 | 2294, 2253, 2624 | 0.32 | 0.35 |
+| dense-radio | 1817, 1420, 1449 | 661, 724, 775 | 0.50 | 0.53 | 883, 843, 865 | 398, 402, 481 | 0.46 | 0.56 |
+| continent | 3421, 2855, 2967 | 1853, 1892, 2189 | 0.64 | 0.74 | 1647, 1597, 1608 | 1033, 1077, 1264 | 0.67 | 0.79 |
+| ordinary-day | 589, 506, 539 | 344, 389, 422 | 0.72 | 0.78 | 502, 411, 432 | 187, 194, 231 | 0.45 | 0.53 |
+| peak | 414, 276, 306 | 184, 179, 194 | 0.60 | 0.65 | 216, 159, 176 | 109, 113, 139 | 0.64 | 0.79 |
+| three-corridors | 563, 488, 543 | 313, 318, 372 | 0.59 | 0.69 | 576, 473, 496 | 299, 319, 379 | 0.64 | 0.76 |
+
+| longest step, ms | p99, old | new | most, old | new |
+|---|---|---|---|---|
+| nation | 32.5, 34.1, 35.0 | 13.3, 13.4, 14.5 | 71, 65, 70 | 23, 29, 31 |
+| nation-attacked | 54.8, 52.8, 54.3 | 18.4, 18.7, 24.1 | 539, 702, 495 | 58, 68, 82 |
+| headroom | 30.1, 29.4, 33.3 | 15.3, 16.2, 18.2 | 91, 95, 90 | 27, 27, 29 |
+| dense-radio | 41.2, 36.7, 37.5 | 18.7, 21.2, 22.4 | 78, 60, 59 | 63, 71, 55 |
+| continent | 11.8, 10.8, 10.5 | 9.9, 10.2, 11.3 | 56, 57, 58 | 25, 28, 27 |
+| ordinary-day | 12.2, 10.9, 11.1 | 2.7, 3.1, 3.4 | 16, 13, 14 | 5, 5, 8 |
+| peak | 2.1, 1.7, 1.6 | 1.2, 1.2, 1.3 | 5, 5, 5 | 3, 3, 3 |
+| three-corridors | 41.7, 32.6, 34.3 | 20.9, 22.0, 24.9 | 79, 59, 69 | 39, 48, 44 |
+
+On `continent` the p99 is no better than it was, nor is the longest step on `dense-radio`. Which stage took the longest step was not kept.
+
+| later, by stage: old, new (pair 2, the quietest) | deal | calibrator | fits | lanes | routing | tiles | publisher | save |
+|---|---|---|---|---|---|---|---|---|
+| nation | 37, 31 | 33, 34 | 561, 54 | 834, 363 | 30, 23 | 740, 300 | 34, 19 | 33, 19 |
+| nation-attacked | 36, 31 | 167, 98 | 773, 77 | 886, 387 | 30, 24 | 777, 335 | 47, 25 | 37, 23 |
+| headroom | 86, 69 | 97, 87 | 2249, 207 | 2782, 1145 | 73, 53 | 1586, 563 | 110, 55 | 109, 74 |
+| dense-radio | 12, 11 | 11, 15 | 113, 12 | 225, 123 | 9, 8 | 448, 219 | 10, 6 | 14, 8 |
+| continent | 27, 25 | 61, 62 | 221, 98 | 721, 424 | 31, 30 | 401, 336 | 85, 52 | 49, 51 |
+| ordinary-day | 7, 7 | 80, 25 | 65, 8 | 151, 75 | 4, 4 | 90, 64 | 7, 5 | 8, 7 |
+| peak | 6, 7 | 7, 8 | 22, 3 | 75, 51 | 2, 3 | 35, 32 | 6, 5 | 5, 5 |
+| three-corridors | 5, 6 | 7, 8 | 18, 4 | 63, 47 | 4, 3 | 340, 238 | 31, 8 | 6, 6 |
+
+On `nation`, fits are a tenth of what they were, lanes 0.44 and tiles 0.41. Lanes and tiles are four fifths of what is left. Dealing and the calibrator gained little on most loads.
+
+### Memory and answers
+
+Each build's scores were the same in its three runs. None of the 48 runs failed or broke a promise.
+
+| load | peak memory, MB: old | new | ratio | delivered, %: old, new | worst 5 s, %: old, new |
+|---|---|---|---|---|---|
+| nation | 548, 545, 550 | 385, 388, 384 | 0.70 | 99.77, 99.80 | 99.29, 99.48 |
+| nation-attacked | 594, 599, 597 | 371, 371, 376 | 0.62 | 99.71, 99.80 | 99.36, 99.61 |
+| headroom | 1032, 1039, 1032 | 812, 810, 810 | 0.78 | 99.69, 99.72 | 99.65, 99.69 |
+| dense-radio | 237, 240, 238 | 185, 183, 183 | 0.77 | 99.34, 99.54 | 97.85, 98.72 |
+| continent | 628, 630, 624 | 561, 566, 565 | 0.90 | 99.94, 99.95 | 99.90, 99.91 |
+| ordinary-day | 123, 122, 122 | 110, 111, 108 | 0.90 | 98.13, 98.03 | 93.93, 93.51 |
+| peak | 105, 105, 105 | 90, 90, 90 | 0.86 | 99.88, 99.96 | 99.69, 99.82 |
+| three-corridors | 113, 112, 113 | 99, 94, 96 | 0.85 | 99.44, 99.47 | 97.76, 98.14 |
+
+**`ordinary-day` delivers less,** by 0.10 point, and by 0.42 in its worst 5 s. The other seven deliver more.
+
+### `wam solve`, three ways
+
+CPU is that of the whole command, reading included. None of the 18 runs failed or broke a promise.
+
+| load | build | CPU, s | peak memory, MB | delivered, % | worst 5 s, % |
+|---|---|---|---|---|---|
+| peak-corridor, 60 s | baseline | 6.0, 5.2, 6.1 | 37, 38, 38 | 99.98 | 99.93 |
+| | old | 11.8, 10.7, 12.2 | 115, 114, 114 | 99.85 | 99.67 |
+| | new | 7.6, 7.4, 9.3 | 106, 114, 108 | 99.92 | 99.64 |
+| continent, 20 s | baseline | 21.9, 20.9, 21.1 | 211, 211, 211 | 99.93 | 99.91 |
+| | old | 50.5, 44.9, 48.3 | 532, 532, 533 | 99.90 | 99.89 |
+| | new | 29.6, 32.0, 37.2 | 518, 519, 518 | 99.91 | 99.90 |
+
+| CPU of the new build (worst pair) | over the old | over the baseline |
+|---|---|---|
+| peak-corridor | 0.64 (0.76) | **1.27** (1.52) |
+| continent | 0.66 (0.77) | **1.52** (1.76) |
+
+**On the baseline's own traffic the new build is still dearer than the baseline.** It also takes 2.8 and 2.5 times the memory, and delivers a little less.
+
+### Live
+
+| live | cores | largest node, MB | delivered, % | worst 5 s, % | median age, ms | oldest, ms | held, thousand receptions/s |
+|---|---|---|---|---|---|---|---|
+| nation, 4 nodes, old | 17.30, 15.45, 16.24 | 1598, 1554, 1583 | 99.56, 99.55, 99.56 | 99.31, 99.29, 99.32 | 109, 91, 137 | 603, 342, 598 | 4108, 4093, 4105 |
+| new | 5.83, 5.88, 6.86 | 987, 944, 981 | 99.60, 99.62, 99.60 | 99.41, 99.43, 99.39 | 104, 104, 112 | 423, 338, 355 | 4099, 4093, 4088 |
+| peak-corridor, 3 nodes, old | 1.83, 1.58, 1.63 | 269, 267, 264 | 99.77, 99.75, 99.80 | 99.57, 99.55, 99.58 | 79, 79, 78 | 266, 260, 248 | 145, 145, 145 |
+| new | 1.14, 1.14, 1.18 | 225, 246, 234 | 99.92, 99.90, 99.94 | 99.87, 99.83, 99.93 | 100, 100, 101 | 351, 339, 351 | 144, 144, 144 |
+| continent, 24 nodes, old | 16.03, 17.56, 14.94 | 1181, 1136, 1039 | 96.20, 99.07, 87.46 | 95.69, 98.88, 85.16 | 230, 212, 213 | 773, 627, 730 | 1018, 1217, 1076 |
+| new | 14.94, 15.78, 13.95 | 818, 845, 917 | 99.45, 99.41, 89.88 | 99.37, 99.26, 85.36 | 136, 141, 354 | 420, 481, 829 | 1437, 1439, 1037 |
+
+Seventeen of the eighteen exited 0, with no broken promise. **The new build's third `continent` exited 1 after it was scored, which means a broken promise.** Its name was not kept, and the run was not repeated.
+The host was contended then. It was about as contended in the old build's third run, which fell behind too and broke none.
+
+Live ratios, new over old:
+- nation: cores 0.36 (by pair 0.34, 0.38, 0.42), largest node 0.62.
+- peak-corridor: cores 0.70 (0.62, 0.72, 0.72), largest node 0.88. **Reports are older,** by 21 ms at the median and by about 90 ms at most.
+- continent: cores 0.93, largest node 0.74. The old build fell behind in every run and played on for longer, which lowers its cores. CPU for each reception is the fairer ratio: 0.76 (0.66, 0.76, 0.97).
+
+### Beside the targets
+
+| a miss is in bold | now | target |
+|---|---|---|
+| `nation`; `nation-attacked`; `headroom` | **0.37; 0.36**; 0.32 | 0.33 |
+| the first 10 s of `nation`; of `nation-attacked` | **0.35**; 0.24 | 0.3 |
+| `dense-radio`; `continent`; `ordinary-day` | 0.46; **0.67**; 0.45 | 0.5 |
+| the peak; `three-corridors` | **0.64; 0.64** | 0.6 |
+| longest step on `nation-attacked`, ms: p99; most | **19; 68** | 10; 50 |
+| live `nation` | **0.36** | 0.35 |
+| live `continent`: cores; CPU for each reception | **0.93; 0.76** | 0.35 |
+| the live peak | **0.70** | 0.55 |
+| largest node on `nation`, GB | **0.98** | 0.8 |
+| seal to published on `nation`, slowest 1%, ms | not measured | 100 |
+
+The cost of other clocks and surveys, and the loads held on separate machines, are not part of this timing.
+
+**How far to trust it.** The processors waited 51, 30 and 147 s for the host in the old runs, and 1, 1 and 153 s in the new. An old run took about 370 s and a new one 180, so the new build's third was the most disturbed: its loads took 1.09 to 1.23 times the CPU of its second.
+The new medians are thus of a quiet host, and the old of a slightly busy one, with the baseline's two jobs beside them. **That flatters the new build somewhat.** The small loads show it most: the peak's later ratio is 0.50, 0.71 and 0.79 by pair.
+Of the four targets that are met, only the first 10 s of `nation-attacked` is met in every pair. `headroom` (0.35, 0.32, 0.34) is at its target, on neither side for sure, and so is live `nation`. `dense-radio` and `ordinary-day` miss in pair 3, and the peak and `three-corridors` pass in pair 1.
+All of it is one seed on one machine.
