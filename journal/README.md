@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, what failed, and the
 choice. Figures here are as they were measured at the time; the current ones are in `docs/`.
 
-[`bugs/`](bugs) has one file for each bug that was found in 0.3.0 or since. [Missed targets](misses.md) lists what 0.5.0 set out to reach and did not, and [an older list](misses-0.3.0.md) does so for 0.3.0. [A second reading](second-reading.md) judges what was said to have no fix.
+[`bugs/`](bugs) has one file for each bug that was found in 0.3.0 or since. [Missed targets](misses.md) lists what 0.7.0 set out to reach and did not, and older lists do so for [0.5.0](misses-0.5.0.md) and [0.3.0](misses-0.3.0.md). [A second reading](second-reading.md) judges what was said to have no fix.
 
 ## The engine
 

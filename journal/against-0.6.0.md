@@ -316,3 +316,4 @@ The cost of other clocks and surveys, and the loads held on separate machines, a
 The new medians are thus of a quiet host, and the old of a slightly busy one, with the baseline's two jobs beside them. **That flatters the new build somewhat.** The small loads show it most: the peak's later ratio is 0.50, 0.71 and 0.79 by pair.
 Of the four targets that are met, only the first 10 s of `nation-attacked` is met in every pair. `headroom` (0.35, 0.32, 0.34) is at its target, on neither side for sure, and so is live `nation`. `dense-radio` and `ordinary-day` miss in pair 3, and the peak and `three-corridors` pass in pair 1.
 All of it is one seed on one machine.
+On the dense loads, lanes are about half of what they were in the third timing. [The one change that could do that](lanes-on-avx2.md) acts only where the AVX2 code runs, and this machine's instruction sets were not recorded. Where the AVX-512 code runs, that change gave nothing.
