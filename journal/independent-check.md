@@ -8,7 +8,85 @@ unless it names another load.
 ## Release 0.7.0
 
 Whoever made these runs wrote none of the product, but read its source to choose cases and to find causes. The machine's load was mostly 45 to 160 on 32 cores, so ages and silences count only beside a control.
-**No run lost an acknowledged reception, repeated a report or replayed differently.** The first three parts are the latest, and were made by another than the rest.
+**No run lost an acknowledged reception, repeated a report or replayed differently.** The latest parts come first, and three testers made them.
+
+The first two are of `a81f41e2`. The release differs from it in one change to the product, `67633cc7`, which [fits 101 to 300 stations in regions again](one-region-and-a-deep-low.md). That bears on the peak, and not on `nation`.
+
+### Ten minutes at full size
+
+**Question.** Do the promises hold for ten minutes of `nation` on separate machines, through every kind of fault? This is one run, seed 65002, on twelve nodes of 4 cores. Six would not do: the run leaves 55 GB, and a machine had 7.3.
+Hosts took 0.04 to 0.63 core from a node, and up to 0.55 from a sender.
+
+**31 of 32 checks were kept, and `recovers` was broken.** All 2,522,107,389 receptions were acknowledged, and exported once with a node stopped. Replay, the stored reports and a consumer that kept being killed all gave the feed's 2,485,091 reports.
+None was late, over 150 m off or a second target. Four had an altitude over 200 ft off, and 101 a wrong squawk. The longest silence was 269 ms, but for the loss of all power.
+
+| at, s | fault | worst 5 s, % | oldest report, ms |
+|---|---|---|---|
+| | none, with the cold start | 99.7 | **1,207** |
+| 16 | A voter is killed, and returns empty after 4 s. | 99.6 | **1,183** |
+| 35 | Another pauses for 5 s. | 99.8 | **1,205** |
+| 55 | The third is killed, for 6 s. | 99.8 | **1,205** |
+| 83 | Two voters are stopped for 8 ms of every 20, for 25 s. | 99.8 | **1,224** |
+| 125 | A voter is cut off for 8 s. | 99.8 | **1,172** |
+| 148 | A voter's disk is held to 5 MiB/s for 12 s. | 99.8 | 739 |
+| 177 | A node loses power, for 3 s. | 99.8 | 503 |
+| 203 | A voter loses power, and returns on its disk of 72 s. | 99.8 | 673 |
+| 239 | A node pauses for 20 s. | 99.8 | 524 |
+| 277 | What a voter sends is lost for 8 s. | 99.8 | 512 |
+| 303 | A voter is cut off for 30 s, and its vote passes on. | 99.8 | 541 |
+| 352 | A node is dead for 70 s. | 99.8 | 533 |
+| 444 | A node loses power, and returns empty after 3 s. | 99.8 | 537 |
+| 474 | A voter pauses for 5 s. | 99.8 | 559 |
+| 505 | All twelve lose power, for 6 s. | 0 | 755 |
+| 572 | A voter is killed, for 6 s. | 99.8 | 673 |
+
+- **The node that was wiped at 444 s was still refilling at 861 s,** when the four minutes that follow the traffic were over. It had 511 of some 8,700 ticks left, or about 25 s of work. It had not stalled, and status rightly withheld the all-clear.
+- **It refilled at 10 MB/s, also in 255 s with no traffic,** which is a third of the stated limit. That is 22 ticks a second, where history has 20. So at this size a refill takes about as long as the history that is kept, and the cluster has no all-clear meanwhile. Six nodes had managed 16 MB/s. The cause is not traced.
+- **The goal of 750 ms was missed in the first 145 s,** faults or none. No report there took over 228 ms from its tick to the consumer, so the age arose before the tick. A starved sender would do that, but it was not shown.
+- The worst 5 s of Mode A/C alone had 95.2%.
+
+### An unbroken hour at the peak
+
+Three nodes, the load and the consumers shared seven cores, at a raised priority, with up to two of the customer's scripts. The seed was 72101. Retention was 5 minutes, and an archive was added to through the cluster every 45 s. **All 33 checks were kept.**
+
+| | |
+|---|---|
+| faults, each on the all-clear, and at most 60 s apart | 209: 54 kills, 38 cuts, 25 losses of power, 21 old and 14 empty disks, 20 pauses, 19 deaths of etcd and 18 lost machines |
+| receptions | All 503,439,666 were acknowledged, and the archive has each once. So has any pair of folders, of what had not expired. |
+| reports | The archive's replay and its stored reports gave the feed's 5,345,042. None was late, over 150 m off or a second target. 249 had a wrong squawk. |
+| delivered; in the worst 5 s of any fault; of the run | 99.91%; 99.6%; 98.2%, and 86.4% of Mode A/C |
+| the oldest report; the longest silence; the slowest return | **1,106 ms**; 384 ms; 7.5 s |
+
+Five faults missed the goal of 750 ms, all in one minute, and so did the time with no fault, with 804 ms. In that minute no report took over 52 ms from its tick to the consumer. It was not traced.
+
+The release's own engine then had one drill of 150 s at the peak, at `03960b51`, seed 72102. It kept all 33 checks through eight faults, and the oldest report was 512 ms old.
+
+### The customer's scripts at the release
+
+255 of the 281 were run again, on builds from `1e0d5d41` to `a81f41e2`, and **240 pass.** The other 26, of `stress`, `stress5` and `record5`, need more cores or time than there was. Two of those failed when they were [last run](#the-customers-scripts).
+
+| script | result |
+|---|---|
+| `sky5/misplaced_station_at_a_region_border…` | **Fails** in one world of six, with a gap of 94 s and no wrong report, as with 0.6.0. |
+| `audit/clocks_behind_utc`, `field/gps_time_a_second_slow` | **Fail,** as with 0.6.0. They deliver 15 and 31%. |
+| `record5/flapping_site_gives_late_reports` | Passes, in one run, with 1,448 ms. |
+| All 19 of `field6`, `sky6`, `stress6` and `user6` | Pass. `rough_survey_costs_sevenfold` now costs 1.5 times. |
+| Seven upgrades | They need a program of 0.2.0 or 0.4.0. |
+| `kill_strands_a_file…`, `stray_stamps_live`, `ordinary_terrain_files_refused` | They could not run here with 0.6.0 either. The second needs over three cores, and the third GDAL. |
+| `etcd_3_6_never_serves` | It reads a file that no longer exists. |
+| `turning_aircraft_renamed_at_failover` | **Not shown.** It waits for a fast Mode A/C report with no velocity, and none came in two runs. With 0.6.0 one does, and it passes. |
+
+Four passed only at a later try, with more room: `gnss_peak_is_shed`, `gnss_height_missing…`, `full_disks_drop_reports` and `leavers_written_off`. Their first runs shared three cores with a cluster of twelve nodes.
+That cluster rehearsed the ten minutes on a small world. It kept all 32 checks once. On busier cores, at `eae66cb2`, it was silent for 30 s after the loss of all power and broke three, with no control.
+
+### Known issues that had no test
+
+Eight of them were given one. Two were set beside 0.6.0, on new seeds.
+
+| find | 0.6.0 | when tested | now |
+|---|---|---|---|
+| Reports over 150 m off in a cold start of `dense-radio`: seed 105; eight new seeds | 10; 0 | 22; 0 | 0 with seed 105. [Mended](bugs/first-fit-learns-a-guessed-rate.md). |
+| Neighbours stamp at random, in eight new worlds: reports over 150 m off; delivered | 7; 75.5% | 13; 74.1% | Open. Single worlds differ by up to 30 points, either way. |
 
 ### At full size, after the mends
 
@@ -36,7 +114,7 @@ Most of the engine's changes, and later ones to the ramp and overload, came afte
 - The worst 5 s of Mode A/C alone had 88.6%.
 - The audit took 323 s, for 1,312. Export was never the cost: its digest takes seven times as long, and three machines now share that.
 
-### An hour at the peak
+### An earlier hour at the peak
 
 Three nodes, the load and the consumers shared three cores, at a raised priority. The machine's load was 92 on average, and its host took under 0.01 core. The commit was `6efb6e8f`, and the seeds 50101 and 50102. Retention was 5 minutes, and an archive was added to through the cluster every 45 s.
 
