@@ -72,7 +72,7 @@ This is each target of those that was missed or not shown. Ratios are to 0.6.0. 
 | target | figure | cause |
 |---|---|---|
 | CI takes 25 minutes from cold | 27 to 39 | The sanitizers and lint. |
-| No test is eased | Draw 900800897's floor stays lower. `PutBack.AVotersDisk…` passes by its seed, and has a `KnownBug` beside it. | [Every changed test](changed-tests-0.7.0.md) has an independent reading. |
+| No test is eased | The floors of draws 900800897 and 15330137 stay lower. One seed of the far airliners' `KnownBug` was replaced, and not mended. `StationsThatReturnCost…` is looser on delay. `PutBack.AVotersDisk…` passes by its seed, and has a `KnownBug` beside it. | [Every changed test](changed-tests-0.7.0.md) has an independent reading. |
 | The independent check keeps every promise at full size | 31 of 32. A wiped node had refilled 94% after 414 s, so the run ended without the all-clear. Reports were up to 1,224 ms old. | [Refills run at 10 MB/s](independent-check.md#ten-minutes-at-full-size), which is not traced. That check and the hour ran before the last change to the fit's regions. |
 | Each known issue has a test | Those whose row says "None" have none. | Most need a full load, or were seen once. |
 | The earlier testers' scripts pass | [Three of 255 fail](independent-check.md#the-customers-scripts-at-the-release), as with 0.6.0, and some cannot run. 26 were not run again. `flapping_site` passed by 52 ms, and has failed by 11. | |
